@@ -47,6 +47,9 @@ PLAIN_PREFIX = "ft/"
 GROUP_PREFIX = "{ft"
 # Backups are compared with the record for these keys. Any other key may be written meanwhile.
 CLIENT_PREFIXES = (PLAIN_PREFIX, GROUP_PREFIX)
+# These keys expire within seconds, so backups are compared with the record for them, but restored rows are not.
+EXPIRING_PREFIX = "fx/"
+BACKED_UP_PREFIXES = (*CLIENT_PREFIXES, EXPIRING_PREFIX)
 # Written once. Its keys are then erased and restored again and again, while faults strike.
 RESTORED_PREFIX = "fr/"
 # The `node` of requests that the Java client made. It talks to all nodes, so no one node's fault excuses its errors.

@@ -3,17 +3,18 @@
 import collections
 
 from faults.checker.findings import Findings, Promise
-from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
+from faults.record import BACKED_UP_PREFIXES, RESTORED_PREFIX
 
 
 def check_backup(backup, ledger, findings):
-    keys = [key for key in ledger.keys() if key.startswith(CLIENT_PREFIXES)]
+    keys = [key for key in ledger.keys() if key.startswith(BACKED_UP_PREFIXES)]
     kind, after, as_of = backup["kind"], backup["after"], backup["as_of"]
     expected = []
     if kind != "incremental":
         expected += _state(ledger, keys, after if kind == "history" else as_of)
     if kind != "full":
-        expected += [(key, *version[:2]) for key in keys for version in ledger.between(key, after, as_of)]
+        expected += [(key, *version[:2]) for key in keys for version in ledger.between(key, after, as_of)
+                     if not version.is_expiry]
     wrong = differences(expected, backup["versions"])
     promise = Promise.INCREMENTAL_BACKUP if kind == "incremental" else Promise.FULL_BACKUP
     findings.expect(promise, not wrong, lambda: f"{kind} backup {backup['id']} of ({after}, {as_of}] {wrong}")

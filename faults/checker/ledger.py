@@ -12,6 +12,7 @@ class Version(NamedTuple):
     timestamp: int
     value: str | None
     write: Operation | None
+    is_expiry: bool = False  # It reads as a delete, but is no version, and no backup has it.
 
 
 NEVER_WRITTEN = Version(0, None, None)
@@ -43,15 +44,22 @@ class Ledger:
     def _index(self, key, timestamp):
         return bisect.bisect_right(self._versions[key], timestamp, key=lambda version: version.timestamp) - 1
 
+    def _newest(self, key: str, timestamp: int) -> Version:
+        """During the replay, in which an expiry may still be ahead."""
+        versions = self._versions[key]
+        return versions[-2] if versions[-1].is_expiry and versions[-1].timestamp > timestamp else versions[-1]
+
     def _replay(self, write, timestamp, findings):
         if write.condition:
-            found = self._versions[write.condition.key][-1]
+            found = self._newest(write.condition.key, timestamp)
             findings.expect(Promise.CONDITION, write.condition.fits(found), lambda: f"{write} came after {found.write}")
         for claim in write.replaced:
-            found = self._versions[claim.key][-1]
+            found = self._newest(claim.key, timestamp)
             findings.expect(Promise.REPLACED, claim.fits(found), lambda: f"{write} came after {found.write}")
         sums = []
         for key, value, amount in write.changes:
+            if self._versions[key][-1].is_expiry and self._versions[key][-1].timestamp >= timestamp:
+                self._versions[key].pop()
             last = self._versions[key][-1]
             findings.expect(Promise.WRITTEN_ONCE, last.timestamp < timestamp,
                             lambda: f"{write} and {last.write} share the timestamp {timestamp}")
@@ -59,5 +67,7 @@ class Ledger:
                 sums.append(int(last.value or 0) + amount)
                 value = str(sums[-1])
             self._versions[key].append(Version(timestamp, value, write))
+            if key in write.lifetimes:
+                self._versions[key].append(Version(timestamp + write.lifetimes[key], None, write, is_expiry=True))
         if write.sums:
             findings.expect(Promise.INCREMENT, tuple(sums) == write.sums, lambda: f"{write} should have given {sums}")

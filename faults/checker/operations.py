@@ -1,7 +1,7 @@
 """What a recorded request means."""
 
 import enum
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 # After any other error, a write may have happened.
@@ -57,6 +57,7 @@ class Operation:
     end: float
     outcome: Outcome
     changes: tuple = ()
+    lifetimes: dict[str, int] = field(default_factory=dict)  # Of the keys that it puts with PX, in nanoseconds.
     condition: Claim | None = None
     watch: "Operation | None" = None  # The WATCH that a transaction depends on.
     replaced: tuple = ()  # The claims that its `SET ... GET`s answered.
@@ -82,7 +83,7 @@ def parse(event):
     if "watched" in event:
         operation.condition = Claim(*event["watched"])
     if name in _WRITES:
-        _WRITES[name](operation, *arguments)
+        _WRITES[name](operation, *_take_lifetimes(operation, arguments))
         if event.get("must_fail"):
             operation.must_fail = True
             operation.changes = tuple(change for change in operation.changes if change.amount is None)
@@ -104,6 +105,16 @@ def link_watches(operations: list[Operation]) -> None:
             watches.pop(operation.connection, None)
         elif name == "EXEC":
             operation.watch = watches.pop(operation.connection, None)
+
+
+def _take_lifetimes(operation: Operation, words: list) -> list:
+    """Notes each PX option, and returns the other words."""
+    while "PX" in words:
+        at = words.index("PX")
+        key = words[0] if operation.command[0] == "SET" else words[at - 2]
+        operation.lifetimes[key] = int(words[at + 1]) * 10**6
+        words = words[:at] + words[at + 2:]
+    return words
 
 
 def _read_write_reply(operation, name):

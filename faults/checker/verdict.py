@@ -14,6 +14,8 @@ from faults.record import JAVA_CLIENT
 EXAMPLES_SHOWN = 5
 # From the start of the last new node until every node knows that the upgrade is over.
 UPGRADE_NEWS_SECONDS = 30
+# What 0.6.0 answers to SET and to SF.TXN with PX, and what a new node does until the upgrade is over.
+LIFETIME_REFUSALS = ("ERR keys do not expire", "ERR syntax error", "ERR a write can have an expiry")
 
 
 class Verdict:
@@ -114,13 +116,15 @@ class Verdict:
 
 def _without_early_transactions(requests: list[operations.Operation],
                                 events: dict[str, list]) -> list[operations.Operation]:
-    """Writes across groups, and IFATLEAST, are rightly refused until an upgrade is over."""
+    """Writes across groups, IFATLEAST and lifetimes are rightly refused until an upgrade is over."""
     is_due = _served_by_this_release(events, UPGRADE_NEWS_SECONDS)
     return [request for request in requests if is_due(request) or not _is_refused_as_too_new(request)]
 
 
 def _is_refused_as_too_new(request: operations.Operation) -> bool:
     error = request.error or ""
+    if request.lifetimes and error.startswith(LIFETIME_REFUSALS):
+        return True
     return "CROSSGROUP" in error or ("IFATLEAST" in request.command and error == "ERR syntax error")
 
 

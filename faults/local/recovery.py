@@ -99,7 +99,7 @@ class Recoveries:
         for setting in ("export.rate", "restore.rate"):  # They came back with the data.
             self._insist("config", "set", setting, "unlimited")
         held = self._cli("fingerprint", timeout=PATIENCE_SECONDS)
-        saved = self._cli.offline("fingerprint", self._backup.uri, "--as-of", as_of)
+        saved = self._cli.offline("fingerprint", self._backup.uri, "--as-of", as_of, "--expired-by", held["as_of"])
         if held["fingerprint"] != saved["fingerprint"]:
             raise Failed(f"after {how} at {as_of} the second cluster holds {held}, but the backups hold {saved}")
         self._try_to_intrude()

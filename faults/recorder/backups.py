@@ -6,13 +6,13 @@ import random
 import re
 import time
 
-from faults.record import CLIENT_PREFIXES, RESTORED_PREFIX
+from faults.record import BACKED_UP_PREFIXES, RESTORED_PREFIX
 from faults.recorder.jobs import PATIENCE_SECONDS, await_job, paused
 from harness.waits import Failed, persist
 
 OPTIONS = {"full": [], "history": ["--with-history"], "incremental": ["--incremental"]}
 # Each prefix has three bytes, so all its keys start alike in base64. Other lines need not be parsed.
-MARKS = ['"' + base64.b64encode(prefix.encode()).decode() for prefix in (*CLIENT_PREFIXES, RESTORED_PREFIX)]
+MARKS = ['"' + base64.b64encode(prefix.encode()).decode() for prefix in (*BACKED_UP_PREFIXES, RESTORED_PREFIX)]
 # The load generator's accounts: 24 bytes that start with "acc". The keys that some mixes add beside them are longer.
 BACKGROUND_KEY = re.compile(r'\{"key":"YWNj[^"]{28}"')
 
@@ -42,7 +42,7 @@ class Backups:
         versions, background_keys = self._dump(done["id"])
         self._record.add("backup", start=start, id=done["id"], kind=kind, after=int(done["from"]),
                          as_of=int(done["as_of"]), latest=True, background_keys=background_keys,
-                         versions=[version for version in versions if version[0].startswith(CLIENT_PREFIXES)],
+                         versions=[version for version in versions if version[0].startswith(BACKED_UP_PREFIXES)],
                          restored_versions=sum(version[0].startswith(RESTORED_PREFIX) for version in versions))
         self.moments.append(int(done["as_of"]))
         return int(done["as_of"])

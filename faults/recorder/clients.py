@@ -2,7 +2,7 @@
 
 import random
 
-from faults.record import GROUP_PREFIX, PLAIN_PREFIX
+from faults.record import EXPIRING_PREFIX, GROUP_PREFIX, PLAIN_PREFIX
 from faults.recorder import keyspace
 from faults.recorder.keyspace import COUNTERS, GROUP_COUNTERS, GROUP_REGISTERS, in_one_group, register, unique
 from harness.resp import Error
@@ -23,6 +23,7 @@ class Client:
             self.get_group: 4, self.scan: 4, self.get_as_of: 4, self.scan_as_of: 2, self.pipeline: 4, self.now: 1,
             self.failing_increment: 2, self.swap_bulky: 0.5, self.take_and_release: 3, self.watch_lock: 3,
             self.pay: 12, self.audit: 3, self.write_anywhere: 4, self.swap_anywhere: 2, self.watch_anywhere: 3,
+            self.take_lease: 4, self.renew_leases: 4, self.read_leases: 5, self.watch_lease: 2,
         }
         while not stop.wait(random.uniform(0, 2 * pause_seconds)):
             if self._session.connect():
@@ -125,6 +126,25 @@ class Client:
         lock = random.choice(keyspace.LOCKS)
         self._if_unchanged(lock, ("SET", lock[:-1] + GROUP_REGISTERS[0], unique()))
 
+    def take_lease(self) -> None:
+        self._call("SET", random.choice(keyspace.LEASES), unique(), "NX", "PX", _lifetime())
+
+    def renew_leases(self) -> None:
+        first, second = random.sample(keyspace.LEASES, 2)
+        found = self._call("SF.GET", first)
+        if not isinstance(found, Error):
+            lifetime = _lifetime()
+            self._call("SF.TXN", "IFVERSION", first, found[1] if found else "0",
+                       "PUT", first, unique(), "PX", lifetime, "PUT", second, unique(), "PX", lifetime)
+
+    def read_leases(self) -> None:
+        key = random.choice(keyspace.LEASES)
+        self._call(*random.choice([("SF.GET", key), ("SF.GET", key, "ASOF", self._past()), ("MGET", *keyspace.LEASES),
+                                   ("SF.SCAN", key, keyspace.prefix_end(EXPIRING_PREFIX))]))
+
+    def watch_lease(self) -> None:
+        self._if_unchanged(random.choice(keyspace.LEASES), ("SET", register(), unique()))
+
     def failing_increment(self) -> None:
         other, word = in_one_group([random.choice(GROUP_REGISTERS), keyspace.GROUP_WORD])
         self._call("SF.TXN", "PUT", random.choice([other, register()]), unique(), "INCRBY", word, "1", must_fail=True)
@@ -173,3 +193,8 @@ class Client:
     def _past(self):
         """The moment of a write: the very last, which is not yet sealed everywhere, or one that GC may be passing."""
         return self._timestamps[-1] if random.random() < 0.5 else random.choice(self._timestamps)
+
+
+def _lifetime() -> str:
+    """Milliseconds: from less than a write takes to more than a failover does."""
+    return str(int(2 ** random.uniform(1, 12)))

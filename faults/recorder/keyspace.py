@@ -3,7 +3,7 @@
 import itertools
 import random
 
-from faults.record import GROUP_PREFIX, PLAIN_PREFIX, RESTORED_PREFIX
+from faults.record import EXPIRING_PREFIX, GROUP_PREFIX, PLAIN_PREFIX, RESTORED_PREFIX
 
 REGISTERS = [f"{PLAIN_PREFIX}{number:04}" for number in range(1000)]
 HOT_REGISTERS = REGISTERS[::50]
@@ -23,10 +23,11 @@ LOCKS = [group + "l" for group in GROUPS[::12]]
 # Together they pass the 16 KiB that a receipt keeps of a reply. Each is small beside the lowest export rate.
 BULKY = [f"{GROUP_PREFIX}-}}{number}" for number in range(9)]
 BULKY_BYTES = 2000
+LEASES = [f"{EXPIRING_PREFIX}{number}" for number in range(8)]
 
 RESTORED = [f"{RESTORED_PREFIX}{number:04}" for number in range(200)]
 
-BOUNDARIES = REGISTERS[40::80] + GROUPS[::6] + RESTORED[::70]
+BOUNDARIES = REGISTERS[40::80] + GROUPS[::6] + RESTORED[::70] + LEASES[::3]
 # One in each range of the registers. Writes to them are meant to fail.
 NEVER_WRITTEN = [f"{key}/never" for key in REGISTERS[40::80]]
 

@@ -20,6 +20,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -109,10 +110,27 @@ final class DataCommands {
         @Nullable
         Path file;
 
+        @Option(
+                names = "--ttl",
+                paramLabel = "AGE",
+                description = "Let the value expire after this long, such as 90s or 24h.")
+        @Nullable
+        Duration ttl;
+
         @Override
         void run() throws IOException {
+            if (ttl != null && !ttl.isPositive()) {
+                throw badUsage("--ttl must be more than 0.");
+            }
             byte[] value = value();
             AsyncClient client = cluster().client();
+            if (ttl != null) {
+                answerWith(
+                        ifVersion == null
+                                ? OptionalLong.of(await(client.put(key, value, ttl)))
+                                : await(client.putIfVersion(key, value, ifVersion, ttl)));
+                return;
+            }
             answerWith(
                     ifVersion == null
                             ? OptionalLong.of(await(client.put(key, value)))

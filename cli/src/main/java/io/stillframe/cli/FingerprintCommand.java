@@ -9,7 +9,9 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Timestamp;
 import io.stillframe.protocol.Timestamps;
 import java.io.PrintWriter;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +35,13 @@ final class FingerprintCommand extends ClusterAction {
     @Nullable
     String clusterId;
 
+    @Option(
+            names = "--expired-by",
+            paramLabel = "TS",
+            description =
+                    "With URI, leave out the keys that have expired by this timestamp: that of a restored cluster's fingerprint.")
+    long expiredBy;
+
     @Mixin
     IncompleteOption incomplete;
 
@@ -45,6 +54,9 @@ final class FingerprintCommand extends ClusterAction {
         }
         if (uri == null && incomplete.accepted) {
             throw badUsage("--accept-incomplete is about a collection's backups, so it needs URI.");
+        }
+        if (expiredBy < 0 || (uri == null && expiredBy != 0)) {
+            throw badUsage("--expired-by needs URI, and takes a timestamp.");
         }
         Result result = uri == null ? ofCluster(cluster(), timestampOf(asOf), err()) : ofCollection(uri);
         answer(
@@ -67,8 +79,20 @@ final class FingerprintCommand extends ClusterAction {
             Long timestamp = asOf == null ? null : asOf.timestampIn(archive, clusterId);
             Chain chain =
                     archive.state(timestamp, clusterId, incomplete.accepted).chain();
-            Fingerprint fingerprint = archive.fingerprint(chain, Span.ALL, ReadThreads.POOL);
+            Fingerprint fingerprint = expiredBy == 0
+                    ? archive.fingerprint(chain, Span.ALL, ReadThreads.POOL)
+                    : withoutExpired(archive, chain);
             return new Result(fingerprint.hex(), fingerprint.keys(), chain.asOf());
         }
+    }
+
+    private Fingerprint withoutExpired(Archive archive, Chain chain) {
+        Map<Thread, Fingerprint.Builder> parts = new ConcurrentHashMap<>();
+        archive.forEachLiveKey(
+                chain,
+                ReadThreads.POOL,
+                version -> parts.computeIfAbsent(Thread.currentThread(), _ -> new Fingerprint.Builder())
+                        .add(version.seenAt(expiredBy)));
+        return parts.values().stream().map(Fingerprint.Builder::build).reduce(Fingerprint.EMPTY, Fingerprint::plus);
     }
 }

@@ -57,6 +57,7 @@ class RedisClientsTest {
     @Order(1) // Its scans expect no other keys.
     void aClusterAnswersAsValkeyDoes() throws IOException {
         Transcript.VALKEY.replay(port(0));
+        Transcript.EXPIRY.replay(port(0));
     }
 
     @ParameterizedTest

@@ -21,6 +21,7 @@ class ValkeyTest {
             Launcher.eventually(
                     "Valkey serves", () -> cli.run("-p", port, "PING").out().equals("PONG\n"));
             Transcript.VALKEY.replay(port);
+            Transcript.EXPIRY.replay(port);
         } finally {
             valkey.destroyForcibly().waitFor();
         }

@@ -7,6 +7,7 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -161,9 +162,15 @@ public final class AsyncClient implements AutoCloseable {
         });
     }
 
-    /** See {@link StillframeClient#put}. */
+    /** See {@link StillframeClient#put(Key, byte[])}. */
     public CompletableFuture<Long> put(Key key, byte[] value) {
         return write(List.of(), Step.put(key, Objects.requireNonNull(value)), AsyncClient::timestamp);
+    }
+
+    /** See {@link StillframeClient#put(Key, byte[], Duration)}. */
+    public CompletableFuture<Long> put(Key key, byte[] value, Duration lifetime) {
+        return write(
+                List.of(), Step.put(key, Objects.requireNonNull(value), Lifetime.of(lifetime)), AsyncClient::timestamp);
     }
 
     /** See {@link StillframeClient#delete}. */
@@ -171,9 +178,14 @@ public final class AsyncClient implements AutoCloseable {
         return write(List.of(), Step.delete(key), AsyncClient::timestamp);
     }
 
-    /** See {@link StillframeClient#putIfVersion}. */
+    /** See {@link StillframeClient#putIfVersion(Key, byte[], long)}. */
     public CompletableFuture<OptionalLong> putIfVersion(Key key, byte[] value, long version) {
         return writeIfVersion(Step.put(key, Objects.requireNonNull(value)), version);
+    }
+
+    /** See {@link StillframeClient#putIfVersion(Key, byte[], long, Duration)}. */
+    public CompletableFuture<OptionalLong> putIfVersion(Key key, byte[] value, long version, Duration lifetime) {
+        return writeIfVersion(Step.put(key, Objects.requireNonNull(value), Lifetime.of(lifetime)), version);
     }
 
     /** See {@link StillframeClient#deleteIfVersion}. */

@@ -168,6 +168,7 @@ final class Dispatcher {
             case Response.Written written -> observe(written.timestamp());
             case Response.Rows rows -> observe(rows.versions());
             case Response.Done done -> observe(done.timestamp());
+            case Response.LimitedVote limited -> observe(limited.vote().timestamp());
             case Response.Redirect unused -> {}
             case Response.Failure unused -> {}
         }

@@ -33,6 +33,7 @@ final class RepeatableOperation<T> extends Operation<T> {
         String notYet = " works only once every node runs 0.7.0 or later; see `stillframe status`";
         switch (request) {
             case Request.Time time when time.ofCluster() -> fail(ErrorCode.CROSSGROUP, "`run`" + notYet);
+            case Request.Load load when load.hasDeadlines() -> onRefused(Response.Failure.DEADLINES_NEED_UPGRADE);
             case Request.Scan scan when scan.isReverse() -> fail(ErrorCode.ERR, "a reverse scan" + notYet);
             default -> {
                 return true;

@@ -146,6 +146,11 @@ public final class StillframeClient implements AutoCloseable {
         return settle(() -> async.put(key, value));
     }
 
+    /** Sets a value that expires once the lifetime has passed from its timestamp, and returns that timestamp. */
+    public long put(Key key, byte[] value, Duration lifetime) {
+        return settle(() -> async.put(key, value, lifetime));
+    }
+
     /** Deletes a key, and returns the delete's timestamp. */
     public long delete(Key key) {
         return settle(() -> async.delete(key));
@@ -157,6 +162,11 @@ public final class StillframeClient implements AutoCloseable {
      */
     public OptionalLong putIfVersion(Key key, byte[] value, long version) {
         return settle(() -> async.putIfVersion(key, value, version));
+    }
+
+    /** The same for a value that expires. With version 0 this takes a lock, which its holder's death cannot leave taken. */
+    public OptionalLong putIfVersion(Key key, byte[] value, long version, Duration lifetime) {
+        return settle(() -> async.putIfVersion(key, value, version, lifetime));
     }
 
     /** Deletes a key if its live version has this timestamp. Returns the delete's timestamp, or nothing. */

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Scanned;
@@ -51,6 +52,9 @@ public final class Transaction {
     private long timestamp;
     private boolean ended;
 
+    /** Of the scanned rows. Its expiry changes a span without a version, so it needs a condition of its own. */
+    private @Nullable Version firstToExpire;
+
     private Transaction(AsyncClient client, Blocking blocking) {
         this.client = client;
         this.blocking = blocking;
@@ -88,7 +92,7 @@ public final class Transaction {
         return multiGet(List.of(key)).getFirst().value();
     }
 
-    /** One version for each key, in the order given. One that this transaction has written has timestamp 0. */
+    /** One version for each key, in the order given. One that this transaction has written has timestamp 0, and after a put no deadline yet. */
     public List<Version> multiGet(List<Key> keys) {
         requireRunning();
         List<Key> unread = keys.stream()
@@ -143,6 +147,11 @@ public final class Transaction {
         overwrite(Step.put(copy(key), value.clone()));
     }
 
+    /** Sets a value that expires once the lifetime has passed from the commit. */
+    public void put(Key key, byte[] value, Duration lifetime) {
+        overwrite(Step.put(copy(key), value.clone(), Lifetime.of(lifetime)));
+    }
+
     public void delete(Key key) {
         overwrite(Step.delete(copy(key)));
     }
@@ -181,7 +190,12 @@ public final class Transaction {
                 .takeWhile(covered::contains)
                 .map(Transaction::copy)
                 .forEach(key -> rows.put(key, Version.absent(key)));
-        stored.forEach(row -> rows.put(row.key(), row));
+        for (Version row : stored) {
+            rows.put(row.key(), row);
+            if (row.hasDeadline() && (firstToExpire == null || row.expires() < firstToExpire.expires())) {
+                firstToExpire = new Version(copy(row.key()), row.timestamp(), new byte[0], row.expires());
+            }
+        }
         return rows.values().stream()
                 .map(row -> withOwnWrites(row.key(), row))
                 .filter(Version::isLive)
@@ -194,7 +208,11 @@ public final class Transaction {
         for (Step step : steps) {
             value = step instanceof Step.Set set ? set.value() : sum(value, (Step.Increment) step);
         }
-        return new Version(key, steps.isEmpty() ? stored.timestamp() : 0, value == null ? null : value.clone());
+        return new Version(
+                key,
+                steps.isEmpty() ? stored.timestamp() : 0,
+                value == null ? null : value.clone(),
+                isOverwritten(key) ? Version.NEVER : stored.expires());
     }
 
     private static byte[] sum(byte @Nullable [] value, Step.Increment increment) {
@@ -215,6 +233,9 @@ public final class Transaction {
                 version.isLive()
                         ? new Condition.HasVersion(key, version.timestamp())
                         : new Condition.UnchangedSince(key, timestamp)));
+        if (firstToExpire != null) {
+            conditions.add(new Condition.HasVersion(firstToExpire.key(), firstToExpire.timestamp()));
+        }
         return new Write(
                         conditions,
                         written.values().stream().flatMap(List::stream).toList(),

@@ -49,7 +49,16 @@ final class WriteCopy {
     private static Step of(Step step) {
         return switch (step) {
             case Step.Set set ->
-                new Step.Set(of(set.key()), of(set.value()), set.when(), of(set.expected()), set.returnPrevious());
+                new Step.Set(
+                        of(set.key()),
+                        of(set.value()),
+                        set.when(),
+                        of(set.expected()),
+                        set.returnPrevious(),
+                        set.lifetime());
+            case Step.Expire expire -> new Step.Expire(of(expire.key()), expire.lifetime(), expire.only());
+            case Step.Append(Key key, byte[] suffix) -> new Step.Append(of(key), suffix.clone());
+            case Step.Inspect(Key key) -> new Step.Inspect(of(key));
             case Step.Increment(Key key, long delta) -> new Step.Increment(of(key), delta);
             case Step.Read(Key key) -> new Step.Read(of(key));
         };

@@ -123,6 +123,10 @@ public final class ByteReader {
         return new Span(readKey(), readKey());
     }
 
+    public Lifetime readLifetime() {
+        return new Lifetime(readEnum(Lifetime.Kind.values()), readVarint());
+    }
+
     public Version readVersion() {
         Key key = readKey();
         long timestamp = readLong();

@@ -93,6 +93,10 @@ public final class ByteWriter {
                 : writeNullableBytes(value);
     }
 
+    public ByteWriter writeLifetime(Lifetime lifetime) {
+        return writeByte(lifetime.kind().ordinal()).writeVarint(lifetime.amount());
+    }
+
     public <T> ByteWriter writeList(Collection<T> items, BiConsumer<ByteWriter, T> writeItem) {
         writeVarint(items.size());
         for (T item : items) {

@@ -4,11 +4,11 @@ package io.stillframe.protocol;
 public sealed interface Condition {
     Key key();
 
-    /** The key's live version has this timestamp; 0 means absent or deleted. */
+    /** The key's live version has this timestamp; 0 means absent, deleted or expired. */
     record HasVersion(Key key, long timestamp) implements Condition {}
 
     /**
-     * The key has no version, not even a delete, after this timestamp. Pass the time at which it was read, as the
+     * The key has no version, not even a delete, after this timestamp, and has not expired since. Pass the time at which it was read, as the
      * client's {@code Snapshot.unchanged()} does. For a key without a value, the condition also fails once the history since
      * then has expired. The timestamp of an absent key's version, 0, is refused: it does not say since when.
      */

@@ -14,7 +14,9 @@ public record StepResult(Status status, byte @Nullable [] value) {
         DONE,
         SKIPPED,
         NOT_AN_INTEGER,
-        OVERFLOW
+        OVERFLOW,
+        /** An append would have made the value too large. */
+        TOO_LONG
     }
 
     /** The common results are shared, since one write may have a million, and every replica keeps them for retries. */

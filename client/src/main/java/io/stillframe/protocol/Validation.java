@@ -49,7 +49,13 @@ public final class Validation {
                 require(
                         set.when() != Step.When.IF_EQUAL || set.expected() != null,
                         "IF_EQUAL needs a value to compare");
-                bytes += checkValue(set.value()) + checkValue(set.expected());
+                bytes += checkValue(set.value()) + checkValue(set.expected()) + checkLifetime(set.lifetime());
+                require(set.value() != null || set.lifetime().isUnlimited(), "a delete has no lifetime");
+            } else if (step instanceof Step.Expire expire) {
+                require(expire.lifetime().kind() != Lifetime.Kind.KEPT, "only a put can keep a deadline");
+                bytes += checkLifetime(expire.lifetime());
+            } else if (step instanceof Step.Append append) {
+                bytes += checkValue(append.suffix());
             }
         }
         if (write.crossesGroups()) {
@@ -188,6 +194,11 @@ public final class Validation {
 
     private static int checkValue(byte @Nullable [] value) {
         return value == null ? 0 : checkSize("a value", value.length, Limits.VALUE_BYTES_MAX);
+    }
+
+    private static int checkLifetime(Lifetime lifetime) {
+        require(lifetime.isValid(), "a lifetime must be positive, and under three million years");
+        return lifetime.isUnlimited() ? 0 : BYTES_PER_KEY;
     }
 
     private static int checkTotal(long bytes) {

@@ -36,9 +36,9 @@ public record Version(Key key, long timestamp, byte @Nullable [] value, long exp
         return expires != NEVER && expires <= time;
     }
 
-    /** What a read finds at the time, if this is then the key's newest version. */
+    /** What a read finds at the time, if this is then the key's newest version. Expiry looks like a delete at the deadline. */
     public Version seenAt(long time) {
-        return hasExpired(expires, time) ? absent(key) : this;
+        return hasExpired(expires, time) ? new Version(key, Math.max(timestamp, expires), null) : this;
     }
 
     /** Whether the two have the same value and deadline. */

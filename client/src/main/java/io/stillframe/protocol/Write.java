@@ -101,7 +101,20 @@ public record Write(
                 return true;
             }
         }
-        return hasDeadline() || anchor != null || !scans.isEmpty();
+        return hasDeadline() || anchor != null || !scans.isEmpty() || hasNewSteps();
+    }
+
+    boolean hasNewSteps() {
+        for (int i = 0; i < steps.size(); i++) {
+            Step step = steps.get(i);
+            boolean isOld = step instanceof Step.Set set
+                    ? set.lifetime().isUnlimited()
+                    : step instanceof Step.Increment || step instanceof Step.Read;
+            if (!isOld) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The latest timestamp of its {@link Condition.UnchangedSince} conditions and scans, or 0. */

@@ -50,6 +50,16 @@ final class Arguments {
         return text().toUpperCase(Locale.ROOT);
     }
 
+    /** Takes the next word only if it is this keyword. */
+    boolean takeIf(String keyword) {
+        if (!hasMore()) {
+            return false;
+        }
+        boolean matches = keyword().equals(keyword);
+        position -= matches ? 0 : 1;
+        return matches;
+    }
+
     /** The word just taken, as the client wrote it. */
     String previous() {
         position--;

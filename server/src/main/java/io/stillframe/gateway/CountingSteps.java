@@ -3,6 +3,7 @@ package io.stillframe.gateway;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
@@ -93,7 +94,7 @@ record CountingSteps(List<Step> steps, BitSet counting) {
         return backend.write(new Write(conditions, rest, true)).thenCompose(written -> {
             if (written.applied()) {
                 return CompletableFuture.completedFuture(
-                        new Response.Written(written.timestamp(), true, allResults(written.results(), known)));
+                        new Response.Written(written.timestamp(), true, allResults(written, known)));
             }
             return liveVersions(backend).thenCompose(since -> {
                 Map<Key, Long> steady = new HashMap<>(live);
@@ -112,9 +113,9 @@ record CountingSteps(List<Step> steps, BitSet counting) {
     }
 
     /** A key that was live stays so until one of the transaction's own steps deletes it. */
-    private List<StepResult> allResults(List<StepResult> sent, BitSet known) {
+    private List<StepResult> allResults(Response.Written sent, BitSet known) {
         Map<Key, Boolean> deleted = new HashMap<>();
-        Iterator<StepResult> next = sent.iterator();
+        Iterator<StepResult> next = sent.results().iterator();
         List<StepResult> results = new ArrayList<>();
         for (int place = 0; place < steps.size(); place++) {
             Step step = steps.get(place);
@@ -123,11 +124,23 @@ record CountingSteps(List<Step> steps, BitSet counting) {
                 continue;
             }
             results.add(next.next());
-            if (results.getLast().status() == StepResult.Status.DONE && !(step instanceof Step.Read)) {
-                deleted.put(step.key(), step instanceof Step.Set set && set.value() == null);
+            if (results.getLast().status() == StepResult.Status.DONE && !(step instanceof Step.ReadOnly)) {
+                deleted.put(step.key(), deletes(step, sent.timestamp()));
             }
         }
         return results;
+    }
+
+    private static boolean deletes(Step step, long timestamp) {
+        return switch (step) {
+            case Step.Set set -> set.value() == null || isOver(set.lifetime(), timestamp);
+            case Step.Expire expire -> isOver(expire.lifetime(), timestamp);
+            default -> false;
+        };
+    }
+
+    private static boolean isOver(Lifetime lifetime, long timestamp) {
+        return lifetime.kind() == Lifetime.Kind.UNTIL && lifetime.amount() <= timestamp;
     }
 
     /** The counts that need no read: of these keys, and of those that an earlier step sets whatever they held. */

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a command asks of the store, and how the outcome becomes its reply. */
 sealed interface RedisOperation {
@@ -64,6 +66,40 @@ sealed interface RedisOperation {
         }
     }
 
+    /** Answers from one value's length and deadline. */
+    record Inspection(Key key, boolean needsTime, Describer describer) implements RedisOperation {
+        interface Describer {
+            /** The summary is null if the key has no value. */
+            Reply describe(Step.Inspect.@Nullable Summary summary, long now);
+        }
+
+        /** Asks for the time only if a version has a deadline. It is taken after the read, so no lifetime is overstated. */
+        static CompletableFuture<Reply> withTime(Backend backend, List<Version> read, LongFunction<Reply> reply) {
+            List<Key> limited = read.stream()
+                    .filter(Version::hasDeadline)
+                    .map(Version::key)
+                    .limit(1)
+                    .toList();
+            return limited.isEmpty()
+                    ? CompletableFuture.completedFuture(reply.apply(0))
+                    : backend.now(limited).thenApply(reply::apply);
+        }
+
+        @Override
+        public List<Key> keys() {
+            return List.of(key);
+        }
+
+        @Override
+        public CompletableFuture<Reply> run(Backend backend) {
+            return backend.get(keys(), Request.LATEST)
+                    .thenCompose(read -> withTime(
+                            backend,
+                            needsTime ? read : List.of(),
+                            now -> describer.describe(Step.Inspect.Summary.of(read.getFirst()), now)));
+        }
+    }
+
     /** A write that the backend keeps in order with others on its keys, so that they can be in flight together. */
     sealed interface OrderedWrite extends RedisOperation {
         Write write();
@@ -93,6 +129,29 @@ sealed interface RedisOperation {
         @Override
         public Reply replyTo(Response.Written written) {
             return reply.apply(written.results());
+        }
+    }
+
+    /** Puts that take effect only if none of their keys has a value. */
+    record SetIfAllAbsent(List<Step> puts) implements OrderedWrite {
+        @Override
+        public List<Key> keys() {
+            return puts.stream().map(Step::key).toList();
+        }
+
+        @Override
+        public Write write() {
+            return new Write(
+                    puts.stream()
+                            .<Condition>map(put -> new Condition.HasVersion(put.key(), 0))
+                            .toList(),
+                    puts,
+                    true);
+        }
+
+        @Override
+        public Reply replyTo(Response.Written written) {
+            return new Reply.Int(written.applied() ? 1 : 0);
         }
     }
 

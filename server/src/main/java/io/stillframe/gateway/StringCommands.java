@@ -39,8 +39,10 @@ final class StringCommands {
         Step.When when = Step.When.ALWAYS;
         byte[] expected = null;
         boolean returnPrevious = false;
+        ExpiryCommands.Choice expiry = new ExpiryCommands.Choice();
         while (arguments.hasMore()) {
-            switch (arguments.keyword()) {
+            String option = arguments.keyword();
+            switch (option) {
                 case "NX" -> when = onlyCondition(when, Step.When.IF_ABSENT);
                 case "XX" -> when = onlyCondition(when, Step.When.IF_PRESENT);
                 case "IFEQ" -> {
@@ -51,15 +53,14 @@ final class StringCommands {
                     expected = arguments.bytes();
                 }
                 case "GET" -> returnPrevious = true;
-                case "EX", "PX", "EXAT", "PXAT", "KEEPTTL" ->
-                    throw new Refusal("ERR keys do not expire in Stillframe; leave out " + arguments.previous());
+                case "EX", "PX", "EXAT", "PXAT", "KEEPTTL" -> expiry.take(option, arguments);
                 default -> throw Refusal.syntax();
             }
         }
         return new RedisOperation.Change(
-                List.of(new Step.Set(key, value, when, expected, returnPrevious)),
+                List.of(new Step.Set(key, value, when, expected, returnPrevious, expiry.lifetime(Command.SET))),
                 returnPrevious
-                        ? results -> Reply.bulk(results.getFirst().value())
+                        ? StringCommands::firstValue
                         : results -> isDone(results.getFirst()) ? Reply.OK : Reply.NIL);
     }
 
@@ -68,15 +69,56 @@ final class StringCommands {
         return new RedisOperation.Change(List.of(step), StringCommands::countDone);
     }
 
+    static RedisOperation getset(Arguments arguments) {
+        Step step = new Step.Set(arguments.key(), arguments.bytes(), Step.When.ALWAYS, null, true);
+        return new RedisOperation.Change(List.of(step), StringCommands::firstValue);
+    }
+
+    static RedisOperation getdel(Arguments arguments) {
+        Step step = new Step.Set(arguments.key(), null, Step.When.IF_PRESENT, null, true);
+        return new RedisOperation.Change(List.of(step), StringCommands::firstValue);
+    }
+
+    static RedisOperation delifeq(Arguments arguments) {
+        Step step = new Step.Set(arguments.key(), null, Step.When.IF_EQUAL, arguments.bytes(), false);
+        return new RedisOperation.Change(List.of(step), StringCommands::countDone);
+    }
+
+    static RedisOperation append(Arguments arguments) {
+        return new RedisOperation.Change(
+                List.of(new Step.Append(arguments.key(), arguments.bytes())),
+                results -> isDone(results.getFirst())
+                        ? incrementReply(results.getFirst())
+                        : new Reply.Failure("TOOLARGE the value would be over the limit of 4 MiB"));
+    }
+
+    static RedisOperation strlen(Arguments arguments) {
+        return new RedisOperation.Inspection(
+                arguments.key(), false, (summary, _) -> new Reply.Int(summary == null ? 0 : summary.length()));
+    }
+
+    static RedisOperation type(Arguments arguments) {
+        return new RedisOperation.Inspection(
+                arguments.key(), false, (summary, _) -> new Reply.Status(summary == null ? "none" : "string"));
+    }
+
     static RedisOperation mset(Arguments arguments) {
+        return new RedisOperation.Change(puts(Command.MSET, arguments), _ -> Reply.OK);
+    }
+
+    static RedisOperation msetnx(Arguments arguments) {
+        return new RedisOperation.SetIfAllAbsent(puts(Command.MSETNX, arguments));
+    }
+
+    private static List<Step> puts(Command command, Arguments arguments) {
         if (arguments.remaining() % 2 != 0) {
-            throw Refusal.arity("mset");
+            throw Refusal.arity(command.label());
         }
         List<Step> steps = new ArrayList<>();
         while (arguments.hasMore()) {
             steps.add(Step.put(arguments.key(), arguments.bytes()));
         }
-        return new RedisOperation.Change(steps, _ -> Reply.OK);
+        return steps;
     }
 
     static RedisOperation del(Arguments arguments) {
@@ -130,7 +172,11 @@ final class StringCommands {
         return next;
     }
 
-    private static Reply countDone(List<StepResult> results) {
+    static Reply firstValue(List<StepResult> results) {
+        return Reply.bulk(results.getFirst().value());
+    }
+
+    static Reply countDone(List<StepResult> results) {
         return new Reply.Int(results.stream().filter(StringCommands::isDone).count());
     }
 

@@ -3,15 +3,18 @@ package io.stillframe.gateway;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +24,14 @@ final class Transaction {
     private List<Step> steps = new ArrayList<>();
     private List<Queued> queued = new ArrayList<>();
     private BitSet counting = new BitSet(0);
+    private SetsIfAbsent setsIfAbsent = new SetsIfAbsent();
     private long heldBytes;
     private boolean open;
     private boolean aborted;
     private boolean lostAWatch;
 
-    /** A command that takes its reply from the results of its own steps. */
-    private record Queued(int stepCount, Function<List<StepResult>, Reply> reply) {}
+    /** A command that takes its reply from the results of its own steps, and from the transaction's time. */
+    private record Queued(int stepCount, BiFunction<List<StepResult>, Long, Reply> reply) {}
 
     private static final class Watch {
         final List<Key> keys;
@@ -56,6 +60,7 @@ final class Transaction {
         steps = new ArrayList<>();
         queued = new ArrayList<>();
         counting = new BitSet(0);
+        setsIfAbsent = new SetsIfAbsent();
         heldBytes = 0;
     }
 
@@ -84,7 +89,9 @@ final class Transaction {
 
     void add(RedisOperation operation) {
         switch (operation) {
-            case RedisOperation.Answer(Reply reply) -> queued.add(new Queued(0, _ -> reply));
+            case RedisOperation.Answer(Reply reply) -> queued.add(new Queued(0, (_, _) -> reply));
+            case RedisOperation.Inspection inspection -> addInspection(inspection);
+            case RedisOperation.SetIfAllAbsent all -> addIfAllAbsent(all);
             case RedisOperation.Change change -> add(change.steps(), change.reply());
             case RedisOperation.Count count -> {
                 counting.set(steps.size(), steps.size() + count.keys().size());
@@ -108,30 +115,52 @@ final class Transaction {
             return new RedisOperation.Answer(Reply.NIL_ARRAY);
         }
         List<Key> keys = new ArrayList<>(steps.stream().map(Step::key).toList());
-        if (!watches.isEmpty()) {
+        if (!watches.isEmpty() || !setsIfAbsent.isEmpty()) {
             // A pipelined WATCH may still be reading. Taking a turn on its keys waits for it.
             watches.forEach(watch -> keys.addAll(watch.keys));
             return new RedisOperation.Deferred(keys, this::writeIfUnchanged);
         }
         if (steps.isEmpty()) {
-            return new RedisOperation.Answer(replies(List.of()));
+            return new RedisOperation.Answer(replies(List.of(), 0));
         }
         CountingSteps counted = new CountingSteps(steps, counting);
         if (steps.stream().allMatch(Step.Read.class::isInstance)) {
-            Function<List<Version>, Reply> reply = versions -> replies(asResults(versions));
+            Function<List<Version>, Reply> reply = versions -> replies(asResults(versions), 0);
             return counted.mayNotFit()
                     ? new RedisOperation.Lookup(
                             keys, backend -> counted.read(backend).thenApply(reply))
                     : new RedisOperation.Read(keys, Request.LATEST, reply);
         }
+        if (steps.stream().allMatch(Step.ReadOnly.class::isInstance)) {
+            return new RedisOperation.Lookup(keys, backend -> readWithTime(backend, counted));
+        }
         return counted.mayNotFit()
                 ? new RedisOperation.Deferred(keys, this::writeIfUnchanged)
-                : new RedisOperation.Change(steps, this::replies);
+                : new RedisOperation.Commit(new Write(List.of(), steps, true), this::replyTo);
     }
 
     private void add(List<Step> own, Function<List<StepResult>, Reply> reply) {
         steps.addAll(own);
-        queued.add(new Queued(own.size(), reply));
+        queued.add(new Queued(own.size(), (results, _) -> reply.apply(results)));
+    }
+
+    private void addInspection(RedisOperation.Inspection inspection) {
+        steps.add(new Step.Inspect(inspection.key()));
+        queued.add(new Queued(1, (results, now) -> {
+            byte[] summary = results.getFirst().value();
+            return inspection.describer().describe(summary == null ? null : Step.Inspect.Summary.decode(summary), now);
+        }));
+    }
+
+    private void addIfAllAbsent(RedisOperation.SetIfAllAbsent all) {
+        setsIfAbsent.add(steps, all.keys());
+        add(all.puts(), results -> new Reply.Int(results.getFirst().status() == StepResult.Status.DONE ? 1 : 0));
+    }
+
+    private CompletableFuture<Reply> readWithTime(Backend backend, CountingSteps counted) {
+        return counted.read(backend)
+                .thenCompose(read ->
+                        RedisOperation.Inspection.withTime(backend, read, now -> replies(asResults(read), now)));
     }
 
     private CompletableFuture<Reply> writeIfUnchanged(Backend backend) {
@@ -146,16 +175,20 @@ final class Transaction {
                 earliest.putIfAbsent(key, new Condition.UnchangedSince(key, timestamps[i]));
             }
         }
-        return new CountingSteps(steps, counting)
-                .write(backend, List.copyOf(earliest.values()))
-                .thenApply(written -> written.applied() ? replies(written.results()) : Reply.NIL_ARRAY);
+        return setsIfAbsent
+                .write(backend, new CountingSteps(steps, counting), List.copyOf(earliest.values()))
+                .thenApply(this::replyTo);
     }
 
-    private Reply replies(List<StepResult> results) {
+    private Reply replyTo(Response.Written written) {
+        return written.applied() ? replies(written.results(), written.timestamp()) : Reply.NIL_ARRAY;
+    }
+
+    private Reply replies(List<StepResult> results, long now) {
         List<Reply> replies = new ArrayList<>();
         int first = 0;
         for (Queued command : queued) {
-            replies.add(command.reply().apply(results.subList(first, first + command.stepCount())));
+            replies.add(command.reply().apply(results.subList(first, first + command.stepCount()), now));
             first += command.stepCount();
         }
         return new Reply.Array(replies);
@@ -170,9 +203,13 @@ final class Transaction {
         return versions;
     }
 
-    private static List<StepResult> asResults(List<Version> versions) {
-        return versions.stream()
-                .map(version -> new StepResult(StepResult.Status.DONE, version.value()))
-                .toList();
+    private List<StepResult> asResults(List<Version> versions) {
+        List<StepResult> results = new ArrayList<>(versions.size());
+        for (Version version : versions) {
+            Step.Inspect.Summary summary =
+                    steps.get(results.size()) instanceof Step.Inspect ? Step.Inspect.Summary.of(version) : null;
+            results.add(new StepResult(StepResult.Status.DONE, summary == null ? version.value() : summary.encode()));
+        }
+        return results;
     }
 }

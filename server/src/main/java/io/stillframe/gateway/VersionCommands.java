@@ -4,6 +4,7 @@ import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -56,7 +57,7 @@ final class VersionCommands {
                     }
                     conditions.add(new Condition.AtLeast(arguments.key(), arguments.integer()));
                 }
-                case "PUT" -> steps.add(Step.put(arguments.key(), arguments.bytes()));
+                case "PUT" -> steps.add(Step.put(arguments.key(), arguments.bytes(), lifetime(arguments)));
                 case "DEL" -> steps.add(Step.delete(arguments.key()));
                 case "INCRBY" -> steps.add(new Step.Increment(arguments.key(), arguments.integer()));
                 default -> throw Refusal.syntax();
@@ -120,6 +121,12 @@ final class VersionCommands {
         }
         arguments.requireEnd();
         return false;
+    }
+
+    private static Lifetime lifetime(Arguments arguments) {
+        return arguments.takeIf("PX")
+                ? ExpiryOption.PX.positive(arguments.bytes(), Command.SF_TXN)
+                : Lifetime.UNLIMITED;
     }
 
     private static Condition hasVersion(Key key, Arguments arguments) {

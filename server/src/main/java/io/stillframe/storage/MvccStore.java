@@ -3,6 +3,7 @@ package io.stillframe.storage;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.disk.DiskFailureException;
 import io.stillframe.governor.Flow;
+import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -146,6 +147,11 @@ final class MvccStore implements Store {
     @Override
     public void raiseGcThreshold(long raised) {
         threshold.raise(raised);
+    }
+
+    @Override
+    public void setExpiryGuard(ExpiryGuard guard) {
+        threshold.setExpiryGuard(guard);
     }
 
     @Override

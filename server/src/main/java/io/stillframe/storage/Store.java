@@ -3,6 +3,7 @@ package io.stillframe.storage;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.governor.Flow;
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.ReversePage;
@@ -68,6 +69,9 @@ public interface Store extends AutoCloseable {
 
     /** Lets history below the threshold be collected, in the background. A lower value is ignored. Never waits. */
     void raiseGcThreshold(long threshold);
+
+    /** Until it has a guard, the store collects no expired value. Never waits. */
+    void setExpiryGuard(ExpiryGuard guard);
 
     /** Says how long history is kept, which sets how much time a run of history may span. Never waits. */
     void setRetentionNanos(long retentionNanos);

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -17,6 +18,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** A versioned store that answers at once. Its timestamps count writes, from 1001. */
+/** A versioned store that answers at once. Its timestamps count writes, from 1001, and it keeps no deadlines. */
 class MemoryBackend implements Backend {
     private final TreeMap<Key, TreeMap<Long, Version>> history = new TreeMap<>();
     private long clock = 1000;
@@ -117,6 +119,20 @@ class MemoryBackend implements Backend {
                 step.key(), read(step.key(), Request.LATEST).value());
         return switch (step) {
             case Step.Read _ -> new StepResult(Status.DONE, current);
+            case Step.Expire _ -> new StepResult(Status.SKIPPED, null);
+            case Step.Inspect _ ->
+                new StepResult(
+                        Status.DONE,
+                        current == null ? null : new Step.Inspect.Summary(current.length, Lifetime.UNLIMITED).encode());
+            case Step.Append append -> {
+                byte[] start = current == null ? new byte[0] : current;
+                byte[] value = ByteBuffer.allocate(start.length + append.suffix().length)
+                        .put(start)
+                        .put(append.suffix())
+                        .array();
+                changes.put(append.key(), value);
+                yield new StepResult(Status.DONE, Integer.toString(value.length).getBytes(StandardCharsets.US_ASCII));
+            }
             case Step.Increment increment -> increment(increment, current, changes);
             case Step.Set set -> {
                 boolean applies = switch (set.when()) {

@@ -13,6 +13,8 @@ import java.util.Locale;
 public enum Transcript {
     /** What both Valkey and Stillframe answer. */
     VALKEY,
+    /** The same for deadlines and the commands that came with them. It needs real ranges. */
+    EXPIRY,
     /** Stillframe's own commands, and where it differs. */
     STILLFRAME;
 

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class TranscriptTest {
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"VALKEY", "STILLFRAME"})
     void theGatewayAnswersAsRecorded(Transcript transcript) throws IOException {
         try (TestGateway server = new TestGateway()) {
             transcript.replay(server.gateway.port());
@@ -20,7 +21,7 @@ class TranscriptTest {
     @EnumSource
     void everyCommandIsInATranscript(Command command) throws IOException {
         Transcript transcript = command.label().startsWith("sf.") ? Transcript.STILLFRAME : Transcript.VALKEY;
-        List<Command> used = transcript.commands().stream()
+        List<Command> used = Stream.concat(transcript.commands().stream(), Transcript.EXPIRY.commands().stream())
                 .map(line -> Command.find(line.split(" ", 2)[0]))
                 .toList();
 

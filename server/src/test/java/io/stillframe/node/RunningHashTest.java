@@ -67,9 +67,7 @@ class RunningHashTest {
     @Test
     void aReplicaThatCannotBeSparedServesNothingAlsoAfterARestartWhileTheRangeGoesOn() {
         start(3);
-        misapplyOn(2);
-        within(SOON, () -> !serves(2));
-        cluster.withId(3).kill();
+        killNode3AsNode2IsFoundToDiffer();
         cluster.runFor(SOON);
 
         cluster.withId(2).cutPower();
@@ -263,9 +261,7 @@ class RunningHashTest {
     void aReplicaThatAMajorityContradictedCannotBeChosenWhileTheRangeIsServed() {
         start(3);
         long range = ranges(1).route(KEY).range().id();
-        misapplyOn(2);
-        within(SOON, () -> !serves(2));
-        nodes.get(3).kill();
+        killNode3AsNode2IsFoundToDiffer();
         cluster.runFor(SOON);
 
         assertThatThrownBy(() -> cluster.result(cluster.send(nodes.get(2), new TrustReplica(range, 2))))
@@ -450,6 +446,15 @@ class RunningHashTest {
         event.run();
         nodes.get(2).kill();
         ranges(3).discardData(range);
+    }
+
+    /** At that very moment, since a few milliseconds later node 2 may have been offered a copy. */
+    private void killNode3AsNode2IsFoundToDiffer() {
+        misapplyOn(2);
+        CompletableFuture<?> export = ranges(2).sealedData().awaitSealed(KEY, Long.MAX_VALUE);
+        cluster.simulator.await("node 2 to stop serving", SOON, export::isDone);
+        nodes.get(3).kill();
+        assertThat(serves(2)).isFalse();
     }
 
     private boolean differs(int node) {

@@ -30,7 +30,10 @@ class CodecTest {
     void aRequestReadsBackAsItWasWritten(@ForAll("requests") Request request) {
         ByteReader in = new ByteReader(encode(request));
 
-        assertThat(Codec.readRequest(in)).usingRecursiveComparison().isEqualTo(request);
+        assertThat(Codec.readRequest(in))
+                .usingRecursiveComparison()
+                .withEqualsForType(Key::equals, Key.class)
+                .isEqualTo(request);
         assertThat(in.hasMore()).isFalse();
     }
 
@@ -38,7 +41,10 @@ class CodecTest {
     void aResponseReadsBackAsItWasWritten(@ForAll("responses") Response response) {
         ByteReader in = new ByteReader(encode(response));
 
-        assertThat(Codec.readResponse(in)).usingRecursiveComparison().isEqualTo(response);
+        assertThat(Codec.readResponse(in))
+                .usingRecursiveComparison()
+                .withEqualsForType(Key::equals, Key.class)
+                .isEqualTo(response);
         assertThat(in.hasMore()).isFalse();
     }
 
@@ -63,7 +69,10 @@ class CodecTest {
         ByteReader in = new ByteReader(
                 Codec.writeRequest(new ByteWriter(0), request).writeLong(behind).toBytes());
 
-        assertThat(Codec.readRequest(in)).usingRecursiveComparison().isEqualTo(request);
+        assertThat(Codec.readRequest(in))
+                .usingRecursiveComparison()
+                .withEqualsForType(Key::equals, Key.class)
+                .isEqualTo(request);
         assertThat(in.readLong()).isEqualTo(behind);
     }
 
@@ -73,7 +82,10 @@ class CodecTest {
                 .writeLong(behind)
                 .toBytes());
 
-        assertThat(Codec.readNestedResponse(in)).usingRecursiveComparison().isEqualTo(response);
+        assertThat(Codec.readNestedResponse(in))
+                .usingRecursiveComparison()
+                .withEqualsForType(Key::equals, Key.class)
+                .isEqualTo(response);
         assertThat(in.readLong()).isEqualTo(behind);
     }
 

@@ -68,8 +68,12 @@ public final class Messages {
                 combine(KEYS, LONGS).as(Condition.AtLeast::new),
                 combine(KEYS, LONGS).as(Condition.UnchangedSince::new)));
         Arbitrary<Step> steps = oneOf(List.of(
-                combine(KEYS, VALUES, Arbitraries.of(Step.When.class), VALUES, FLAGS)
+                combine(KEYS, VALUES, Arbitraries.of(Step.When.class), VALUES, FLAGS, lifetimes())
                         .as(Step.Set::new),
+                combine(KEYS, lifetimes(), Arbitraries.of(Step.Expire.Only.class))
+                        .as(Step.Expire::new),
+                KEYS.map(key -> new Step.Append(key, key.bytes())),
+                KEYS.map(Step.Inspect::new),
                 combine(KEYS, LONGS).as(Step.Increment::new),
                 KEYS.map(Step.Read::new)));
         Arbitrary<Long> deadlines = oneOf(List.of(LONGS, Arbitraries.just(Write.NO_DEADLINE)));
@@ -85,5 +89,11 @@ public final class Messages {
 
     private static <T> Arbitrary<List<T>> few(Arbitrary<T> items) {
         return items.list().ofMaxSize(3);
+    }
+
+    private static Arbitrary<Lifetime> lifetimes() {
+        return combine(Arbitraries.of(Lifetime.Kind.class), LONGS)
+                .as((kind, amount) ->
+                        kind == Lifetime.Kind.UNLIMITED ? Lifetime.UNLIMITED : new Lifetime(kind, amount));
     }
 }

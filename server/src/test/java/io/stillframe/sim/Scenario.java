@@ -38,6 +38,8 @@ public enum Scenario {
     BANK,
     /** A cluster with consumers of change feeds. */
     FEED,
+    /** A cluster whose every seed has keys that expire. */
+    EXPIRY,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
@@ -93,6 +95,7 @@ public enum Scenario {
             case UPGRADE -> new ClusterScenario(simulator, false, Extra.UPGRADE).run();
             case BANK -> new ClusterScenario(simulator, false, Extra.BANK).run();
             case FEED -> new ClusterScenario(simulator, false, Extra.FEEDS).run();
+            case EXPIRY -> new ClusterScenario(simulator, false, Extra.EXPIRY).run();
             case ZONES -> new ClusterScenario(simulator, true).run();
         }
     }

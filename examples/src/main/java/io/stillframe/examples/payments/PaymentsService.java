@@ -40,7 +40,8 @@ public final class PaymentsService implements AutoCloseable {
 
     public static void main(String[] args) throws IOException {
         int port = args.length == 0 ? DEFAULT_PORT : Integer.parseInt(args[0]);
-        System.out.println("Serving " + new PaymentsService(new Ledger(Clients.fromEnvironment()), port).url());
+        System.out.println("Serving "
+                + new PaymentsService(new Ledger(Clients.fromEnvironment(), Ledger.KEY_LIFETIME), port).url());
     }
 
     String url() {

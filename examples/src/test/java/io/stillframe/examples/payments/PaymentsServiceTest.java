@@ -2,8 +2,10 @@ package io.stillframe.examples.payments;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.cli.Launcher;
 import io.stillframe.cli.ProcessCluster;
 import io.stillframe.client.StillframeClient;
+import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.net.URI;
@@ -11,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -31,7 +34,7 @@ class PaymentsServiceTest {
         cluster = ProcessCluster.start(dir, 3);
         cluster.cli().json("range", "split", "balance/c", "balance/p", "payment/");
         client = StillframeClient.connect(cluster.address(0), cluster.address(1), cluster.address(2));
-        service = new PaymentsService(new Ledger(client), 0);
+        service = new PaymentsService(new Ledger(client, Ledger.KEY_LIFETIME), 0);
     }
 
     @AfterAll
@@ -74,6 +77,20 @@ class PaymentsServiceTest {
                 .hasSize(10);
         assertThat(send("GET", "/accounts/bob").join()).isEqualTo("200 {\"balance\":0}");
         assertThat(send("GET", "/accounts/taxi").join()).isEqualTo("200 {\"balance\":1000}");
+    }
+
+    @Test
+    void anIdempotencyKeyExpiresAndItsPaymentStays() throws InterruptedException {
+        Ledger ledger = new Ledger(client, Duration.ofMillis(200));
+        ledger.pay("gift", new Ledger.Payment(Ledger.OUTSIDE, "eve", 5));
+        ledger.pay("too-much", new Ledger.Payment("eve", "mall", 6));
+
+        Launcher.eventually(
+                "both keys have expired",
+                () -> !client.get(Key.of("payment/too-much")).isLive());
+
+        assertThat(client.get(Key.of("payment/gift")).isLive()).isFalse();
+        assertThat(ledger.balance("eve")).isEqualTo(5);
     }
 
     @Test

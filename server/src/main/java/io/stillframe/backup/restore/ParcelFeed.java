@@ -9,10 +9,12 @@ import io.stillframe.backup.work.Totals;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.range.ParcelPost.Waybill;
+import io.stillframe.runtime.Futures;
 import io.stillframe.storage.run.Parcel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -72,7 +74,15 @@ final class ParcelFeed implements Feed {
         part = room;
         boolean overdue = blocking.loop().nanoTime() - open.startNanos >= PARCEL_NANOS_MAX;
         return blocking.call(() -> pack(open.packing, room, bytes, overdue))
-                .thenCompose(movedBytes -> send(open, room, movedBytes));
+                .thenCompose(movedBytes ->
+                        open.packing.hasDeadlines() && !courier.cluster().isUpgraded()
+                                ? refuseDeadlines()
+                                : send(open, room, movedBytes));
+    }
+
+    private static CompletableFuture<Step> refuseDeadlines() {
+        Response.Failure refusal = Response.Failure.DEADLINES_NEED_UPGRADE;
+        return Futures.failed(refusal.code(), refusal.message());
     }
 
     /** About what a step's rows take once they are compressed. */

@@ -1,6 +1,7 @@
 package io.stillframe.range.hold;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.TryId;
 import org.jspecify.annotations.Nullable;
@@ -20,35 +21,47 @@ public final class Hold {
     /** What a writer sets, or null for a delete. */
     public final byte @Nullable [] value;
 
+    /** That of the value. It may count from the commit. */
+    public final Lifetime lifetime;
+
     /** Its first floor. */
     public final long preparedAt;
 
     long floor;
     boolean committed;
 
-    public Hold(TryId id, Key anchor, Key key, KeyUse use, byte @Nullable [] value, long preparedAt) {
-        this(id, anchor, key, null, use, value, preparedAt);
+    public Hold(
+            TryId id, Key anchor, Key key, KeyUse use, byte @Nullable [] value, Lifetime lifetime, long preparedAt) {
+        this(id, anchor, key, null, use, value, lifetime, preparedAt);
     }
 
     public Hold(TryId id, Key anchor, Span span, long preparedAt) {
-        this(id, anchor, span.start(), span, KeyUse.READ, null, preparedAt);
+        this(id, anchor, span.start(), span, KeyUse.READ, null, Lifetime.UNLIMITED, preparedAt);
     }
 
     private Hold(
-            TryId id, Key anchor, Key key, @Nullable Span span, KeyUse use, byte @Nullable [] value, long preparedAt) {
+            TryId id,
+            Key anchor,
+            Key key,
+            @Nullable Span span,
+            KeyUse use,
+            byte @Nullable [] value,
+            Lifetime lifetime,
+            long preparedAt) {
         this.span = span;
         this.id = id;
         this.anchor = anchor;
         this.key = key;
         this.use = use;
         this.value = value;
+        this.lifetime = lifetime;
         this.preparedAt = preparedAt;
         this.floor = preparedAt;
     }
 
     /** An increment that has committed at this timestamp without a prepare, and waits only for earlier ones. */
     public static Hold joining(TryId id, Key key, KeyUse use, long commit) {
-        return new Hold(id, key, key, use, null, commit - 1).resumedAt(commit - 1, true);
+        return new Hold(id, key, key, use, null, Lifetime.UNLIMITED, commit - 1).resumedAt(commit - 1, true);
     }
 
     /** For one that is not among the {@link Holds} yet. */

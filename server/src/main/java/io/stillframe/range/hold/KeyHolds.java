@@ -73,7 +73,7 @@ final class KeyHolds {
     /** The version that the earliest hold makes, once it has committed. */
     Version versionOf(Hold hold) {
         if (hold.use.access() == Access.WRITE) {
-            return new Version(key, hold.floor + 1, hold.value);
+            return new Version(key, hold.floor + 1, hold.value, hold.lifetime.deadlineFrom(hold.floor + 1));
         }
         base += hold.use.delta();
         return new Version(key, hold.floor + 1, Long.toString(base).getBytes(US_ASCII));

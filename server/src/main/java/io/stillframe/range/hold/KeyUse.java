@@ -35,9 +35,9 @@ public record KeyUse(Access access, long delta, long least) {
 
     private static KeyUse of(Step step) {
         return switch (step) {
-            case Step.Read _ -> READ;
+            case Step.ReadOnly _ -> READ;
             case Step.Increment increment -> adding(increment.delta());
-            case Step.Set _ -> WRITE;
+            case Step.Set _, Step.Expire _, Step.Append _ -> WRITE;
         };
     }
 

@@ -11,6 +11,7 @@ import io.stillframe.range.apply.Applier;
 import io.stillframe.range.apply.ApplyMeter;
 import io.stillframe.range.apply.Baselines;
 import io.stillframe.range.apply.ColdKeys;
+import io.stillframe.range.apply.ExpiryHorizon;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.LogHolds;
 import io.stillframe.range.apply.Parcels;
@@ -64,6 +65,7 @@ final class LoopParts implements Replica.Events {
     final ReplicaServices services;
     final Baselines baselines;
     final Flusher flusher;
+    final ExpiryHorizon expiryHorizon;
     final Parcels parcels;
     final ApplyMeter applyMeter;
     final Applier applier;
@@ -106,6 +108,7 @@ final class LoopParts implements Replica.Events {
         baselines = new Baselines(node, shared.store, wal, writer, shared.room);
         LogHolds logHolds = new LogHolds(node, liveness, shared.room, baselines);
         flusher = new Flusher(node, replicas, shared.store, wal, scheduler, shared.room, logHolds);
+        expiryHorizon = new ExpiryHorizon(node, replicas, shared.store, messenger, flusher);
         parcels = new Parcels(node, replicas, shared.store, liveness, flusher);
 
         EarlyProbes earlyProbes = new EarlyProbes(loop);
@@ -217,6 +220,7 @@ final class LoopParts implements Replica.Events {
     @Override
     public void onNewState(Replica replica) {
         baselines.onNewState(replica);
+        expiryHorizon.onNewState(replica);
         comparisons.onNewState(replica);
         requests.onChanged(replica);
     }

@@ -23,6 +23,7 @@ import io.stillframe.range.SealedData;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.apply.ApplyMeter;
 import io.stillframe.range.apply.Baselines;
+import io.stillframe.range.apply.ExpiryHorizon;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.Parcels;
 import io.stillframe.range.clock.ClusterClock;
@@ -126,11 +127,13 @@ public final class RangeHost implements Ranges, AutoCloseable {
         scheduler.onEachRound(parts.applier::dispatch);
         parts.lifecycle.recover(recovered);
         parts.baselines.start(replicas.all());
+        shared.store.setExpiryGuard(parts.expiryHorizon);
         timers.add(node.loop().repeat(Liveness.TICK, this::tick));
         timers.add(node.loop().repeat(CatchUpPace.PERIOD, shared.services.catchUp()::endPeriod));
         timers.add(node.loop().repeat(ApplyMeter.WINDOW, parts.applyMeter::endWindow));
         timers.add(node.loop().repeat(Flusher.TICK, parts.flusher::tick));
         timers.add(node.loop().repeat(Baselines.TICK, parts.baselines::tick));
+        timers.add(node.loop().repeat(ExpiryHorizon.TICK, parts.expiryHorizon::tick));
         timers.add(node.loop().repeat(Parcels.TICK, parts.parcels::tick));
         timers.add(node.loop().repeat(Mending.TICK, parts.mending::tick));
         // What peers have reported of their logs reaches the disk with the next sync, so an idle node needs one too.

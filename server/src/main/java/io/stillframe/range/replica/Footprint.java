@@ -27,7 +27,7 @@ public final class Footprint {
         int[] hashes = new int[steps.size()];
         int count = 0;
         for (Step step : steps) {
-            if (!(step instanceof Step.Read)) {
+            if (!(step instanceof Step.ReadOnly)) {
                 hashes[count++] = step.key().hashCode();
             }
         }

@@ -29,7 +29,7 @@ final class CommitWait {
 
     private static final String NO_TIME = "this node has lost track of cluster time; see `stillframe status`";
     private static final Response WRITE_UNSETTLED = new Response.Failure(ErrorCode.UNKNOWN, NO_TIME);
-    private static final Response READ_REFUSED = new Response.Failure(ErrorCode.UNAVAILABLE, NO_TIME);
+    static final Response READ_REFUSED = new Response.Failure(ErrorCode.UNAVAILABLE, NO_TIME);
 
     private static final Response NO_ROOM = new Response.Failure(ErrorCode.OVERLOADED, SnapshotGet.NO_ROOM);
 

@@ -31,6 +31,12 @@ record Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, 
         return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound);
     }
 
+    /** The same read, to go on once a range is sealed at a deadline. Later deadlines cannot hold it up again and again. */
+    Read afterDeadline(long deadline, ClusterClock clock) {
+        return new Read(
+                request, passed, EarlierWrites.NONE, outlines, Math.max(deadline, Math.min(arrivedBy, clock.latest())));
+    }
+
     /** The timestamp that a read asks for. */
     static long asOf(Request request) {
         return switch (request) {
@@ -55,12 +61,14 @@ record Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, 
      */
     Validity validityOf(List<Version> versions, long sealedAt, long gcThreshold, ClusterClock clock) {
         long from = 0;
+        long lastLive = Long.MAX_VALUE;
         for (Version version : versions) {
+            lastLive = version.hasDeadline() ? Math.min(lastLive, version.expires() - 1) : lastLive;
             // A key without a version may have had a delete at any time up to the threshold.
             from = Math.max(from, version.timestamp() == 0 ? gcThreshold : version.timestamp());
         }
         long timeline = clock.timeline();
         long until = timeline == passed.timeline() ? Math.max(sealedAt, passed.timestamp()) : sealedAt;
-        return new Validity(from, until, timeline);
+        return new Validity(from, Math.min(until, lastLive), timeline);
     }
 }

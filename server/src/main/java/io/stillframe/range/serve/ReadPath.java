@@ -73,6 +73,8 @@ final class ReadPath {
         start(replica, read, caller instanceof ReadTimer timer ? timer : null, response -> {
             if (HeldKeys.REFUSAL.equals(response)) {
                 serveAt(replica, read.afterHolds(clock, replicas), caller);
+            } else if (read.request() instanceof Request.Get && response instanceof Response.Done unsettled) {
+                room.submit(new PendingExpiry(unsettled.range().start(), unsettled.timestamp(), read, caller));
             } else {
                 commitWait.answerRead(read.request(), response, caller);
             }
@@ -173,6 +175,33 @@ final class ReadPath {
         boolean tryAt(Replica replica) {
             replica.seal(notBefore);
             return reads.tryServe(replica, read, this::answer);
+        }
+    }
+
+    /** A get that waits until the range of one of its keys is sealed at that key's deadline. See {@link Expiry}. */
+    private final class PendingExpiry extends Pending {
+        private final Read read;
+
+        PendingExpiry(Key key, long deadline, Read read, Consumer<Response> reply) {
+            super(room, key, deadline, reply);
+            this.read = read.afterDeadline(deadline, clock);
+        }
+
+        @Override
+        boolean tryAt(Replica replica) {
+            replica.seal(notBefore);
+            Replica first = replicas.floor(read.request().routingKey());
+            if (first == null || replica.view().appliedAt() < notBefore) {
+                return false;
+            }
+            serveAt(first, read, reply);
+            return true;
+        }
+
+        /** The key may not be the one that the client routes by, and the deadline is no timestamp of the client's. */
+        @Override
+        void answer(Response refusal) {
+            reply.accept(new Response.Redirect(room.route(read.request().routingKey())));
         }
     }
 }

@@ -183,7 +183,7 @@ final class Watches {
         boolean changed = false;
         for (Condition condition : write.conditions()) {
             if (condition instanceof Condition.UnchangedSince(Key key, long since)) {
-                long required = requiredVersion(watched.next(), since, gcThreshold);
+                long required = requiredVersion(watched.next().seenAt(since), since, gcThreshold);
                 condition = new Condition.HasVersion(key, required);
                 changed |= required == NO_SUCH_VERSION;
                 if (required == 0) {

@@ -23,6 +23,7 @@
  *   <tr><td>Waiting for a leader, and redirects</td><td>{@code WaitingRoom}</td></tr>
  *   <tr><td>What a read waits for</td><td>{@code EarlierWrites}, {@code ReadPath}</td></tr>
  *   <tr><td>What a read shows, and for how long that holds</td><td>{@code Reads}, {@code SnapshotGet}, {@code Read}</td></tr>
+ *   <tr><td>When a get shows that a key has expired</td><td>{@code Expiry}</td></tr>
  *   <tr><td>Conditions that only the leader can evaluate</td><td>{@code Watches}</td></tr>
  *   <tr><td>When a write may be logged, or answered</td><td>{@code WritePath}</td></tr>
  *   <tr><td>What a write does</td><td>{@code range.state}</td></tr>

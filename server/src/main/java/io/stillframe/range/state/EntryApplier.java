@@ -4,6 +4,7 @@ import static io.stillframe.runtime.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -36,6 +37,10 @@ final class EntryApplier {
     /** The keys left the range, or it froze, after the entry was proposed. */
     private static final Response NOT_SERVED = new Response.Redirect(null);
 
+    /** It leaves no receipt, and the coordinator tries again. */
+    private static final Response VOTE_OUTDATED =
+            new Response.Failure(ErrorCode.KEYS_HELD, "a deadline passed between a vote and the decision");
+
     private final ApplyTask task;
     private final RangeState state;
     private final Store.Batch batch;
@@ -58,7 +63,7 @@ final class EntryApplier {
         this.journal = journal;
         this.replies = replies;
         this.effects = new RunningHash(state.hash);
-        this.transactions = new TransactionApplier(state, journal, this::evaluate, put);
+        this.transactions = new TransactionApplier(state, journal, this::evaluate, this::tryOut, put);
     }
 
     Applied run() {
@@ -117,6 +122,7 @@ final class EntryApplier {
             effects.addVersion(version);
         }
         batch.put(version);
+        replies.countVersion(version);
     }
 
     private @Nullable LogCommand commandIn(Entry entry) {
@@ -133,6 +139,9 @@ final class EntryApplier {
 
     private boolean areAtHand(List<Key> keys) {
         lastFound = null;
+        if (replies.isFullOfVersions()) {
+            return keys.isEmpty();
+        }
         for (Key key : keys.size() > 1 ? new LinkedHashSet<>(keys) : keys) {
             lastFound = atHand(key);
             if (lastFound == null) {
@@ -253,6 +262,9 @@ final class EntryApplier {
         if (isFenced(attempt.write())) {
             return Fences.REFUSAL;
         }
+        if (decide != null && timestamp >= decide.validBefore()) {
+            return VOTE_OUTDATED;
+        }
         Outcome outcome = decide == null ? transactions.write(null, attempt.write()) : transactions.decide(decide);
         if (outcome == null) {
             return HeldKeys.REFUSAL;
@@ -268,7 +280,12 @@ final class EntryApplier {
 
     private Outcome evaluate(Write write, Consumer<Version> versions) {
         LargeWrite large = task.large();
-        return large == null ? WriteEvaluator.apply(write, timestamp, latest, versions) : large.applyTo(versions);
+        return large == null ? WriteEvaluator.apply(write, timestamp, latest, versions) : large.trial.applyTo(versions);
+    }
+
+    private Trial tryOut(Write write) {
+        LargeWrite large = task.large();
+        return large == null ? WriteEvaluator.tryOut(write, timestamp, latest) : large.trial;
     }
 
     private boolean isFenced(Write write) {

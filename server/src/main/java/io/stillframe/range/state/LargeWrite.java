@@ -1,11 +1,7 @@
 package io.stillframe.range.state;
 
-import io.stillframe.protocol.Version;
 import io.stillframe.raft.Entry;
 import io.stillframe.storage.Store;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * What a write of very many keys does if it is applied. Reading its keys can take seconds, so this is worked out away
@@ -13,13 +9,11 @@ import java.util.function.Consumer;
  */
 public final class LargeWrite {
     final LogCommand.OfWrite command;
-    private final Outcome outcome;
-    private final List<Version> versions;
+    final Trial trial;
 
-    private LargeWrite(LogCommand.OfWrite command, Outcome outcome, List<Version> versions) {
+    private LargeWrite(LogCommand.OfWrite command, Trial trial) {
         this.command = command;
-        this.outcome = outcome;
-        this.versions = versions;
+        this.trial = trial;
     }
 
     public static boolean isIn(Entry entry) {
@@ -29,13 +23,6 @@ public final class LargeWrite {
     /** The store must hold all earlier entries of the range, and take no later one until this has been applied. */
     public static LargeWrite evaluate(Entry entry, Store store) {
         LogCommand.OfWrite command = (LogCommand.OfWrite) LogCommand.decode(entry.payload());
-        List<Version> versions = new ArrayList<>();
-        Outcome outcome = WriteEvaluator.apply(command.write(), entry.timestamp(), store::latest, versions::add);
-        return new LargeWrite(command, outcome, versions);
-    }
-
-    Outcome applyTo(Consumer<Version> put) {
-        versions.forEach(put);
-        return outcome;
+        return new LargeWrite(command, WriteEvaluator.tryOut(command.write(), entry.timestamp(), store::latest));
     }
 }

@@ -82,8 +82,15 @@ public sealed interface LogCommand {
      * @param parts the spans in which the try has holds
      * @param falseAt if not 0, a part found a condition false at this timestamp, or at the entry's if that is lower
      * @param failure of a step in some part
+     * @param validBefore from this timestamp on some part's vote no longer holds, and the entry has no effect
      */
-    record Decide(TryId id, Attempt attempt, List<Span> parts, long falseAt, Response.@Nullable Failure failure)
+    record Decide(
+            TryId id,
+            Attempt attempt,
+            List<Span> parts,
+            long falseAt,
+            Response.@Nullable Failure failure,
+            long validBefore)
             implements OfWrite, OfTransaction {
         @Override
         public Key routingKey() {
@@ -97,7 +104,7 @@ public sealed interface LogCommand {
 
         @Override
         public Decide with(Write other) {
-            return new Decide(id, attempt.with(other), parts, falseAt, failure);
+            return new Decide(id, attempt.with(other), parts, falseAt, failure, validBefore);
         }
     }
 

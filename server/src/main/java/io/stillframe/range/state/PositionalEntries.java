@@ -8,6 +8,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
@@ -189,13 +190,15 @@ final class PositionalEntries {
 
     private static void writeStep(ByteWriter out, Step step) {
         switch (step) {
-            case Step.Set(Key key, var value, Step.When when, var expected, boolean returnPrevious) -> {
+            case Step.Set(Key key, var value, Step.When when, var expected, boolean returnPrevious, Lifetime lifetime)
+            when lifetime.isUnlimited() -> {
                 out.writeByte(SET).writeKey(key).writeNullableBytes(value).writeByte(WHENS.numberOf(when));
                 out.writeNullableBytes(expected).writeBoolean(returnPrevious);
             }
             case Step.Increment(Key key, long delta) ->
                 out.writeByte(INCREMENT).writeKey(key).writeVarint(delta);
             case Step.Read(Key key) -> out.writeByte(READ).writeKey(key);
+            default -> throw new IllegalStateException("the step waits for the upgrade");
         }
     }
 

@@ -1,7 +1,9 @@
 package io.stillframe.range.state;
 
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Version;
 
 /**
  * Bounds the large replies that one batch holds. A batch is sized by its entries, and a few bytes of entry can return
@@ -13,6 +15,17 @@ final class ReplyRoom {
             ErrorCode.UNKNOWN, "the write was applied, but too many large values were being returned at once");
 
     private long bytes;
+    private long versionBytes;
+
+    /** A few bytes of entry can also write megabytes, by giving a value a deadline or appending to it. */
+    void countVersion(Version version) {
+        versionBytes += version.logicalBytes();
+    }
+
+    /** If so, a write that reads keys is left to the next batch. */
+    boolean isFullOfVersions() {
+        return versionBytes > Limits.REQUEST_BYTES_MAX;
+    }
 
     /** The outcome if there is still room for it, and otherwise a failure that says that it was lost. */
     Response admit(Outcome outcome) {

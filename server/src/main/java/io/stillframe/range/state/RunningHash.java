@@ -78,6 +78,9 @@ final class RunningHash {
     /** Its version is folded only once it is written, but a difference should show before the transaction commits. */
     void addHeld(Hold hold, long base) {
         add(HELD).add(hold.key.bytes()).add(hold.value).add(base);
+        if (!hold.lifetime.isUnlimited()) {
+            add(hold.lifetime.amount());
+        }
     }
 
     void addCleared(Span span) {

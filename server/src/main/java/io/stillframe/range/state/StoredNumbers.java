@@ -4,6 +4,7 @@ import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.range.hold.Access;
@@ -19,7 +20,19 @@ final class StoredNumbers<E extends Enum<E>> {
             StepResult.Status.DONE,
             StepResult.Status.SKIPPED,
             StepResult.Status.NOT_AN_INTEGER,
-            StepResult.Status.OVERFLOW));
+            StepResult.Status.OVERFLOW,
+            StepResult.Status.TOO_LONG));
+
+    static final StoredNumbers<Lifetime.Kind> LIFETIMES = new StoredNumbers<>(
+            List.of(Lifetime.Kind.UNLIMITED, Lifetime.Kind.KEPT, Lifetime.Kind.MILLIS, Lifetime.Kind.UNTIL));
+
+    static final StoredNumbers<Step.Expire.Only> EXPIRE_GUARDS = new StoredNumbers<>(List.of(
+            Step.Expire.Only.ALWAYS,
+            Step.Expire.Only.IF_UNLIMITED,
+            Step.Expire.Only.IF_LIMITED,
+            Step.Expire.Only.IF_LATER,
+            Step.Expire.Only.IF_SOONER,
+            Step.Expire.Only.IF_LIMITED_AND_SOONER));
 
     static final StoredNumbers<Access> ACCESSES = new StoredNumbers<>(List.of(Access.READ, Access.ADD, Access.WRITE));
     static final StoredNumbers<Trust> TRUSTS =

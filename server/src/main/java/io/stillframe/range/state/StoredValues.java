@@ -16,13 +16,15 @@ final class StoredValues {
     private static final int LARGE_BYTES = 1 << 10;
 
     /** A delete and no version at all look alike here, since GC removes deletes at each node's own pace. */
-    record Outline(long timestamp, int length) {}
+    record Outline(long timestamp, int length, long expires) {}
 
     private final Function<Key, Version> latest;
+    private final Deadlines deadlines;
     private @Nullable Map<Key, Outline> large;
     private @Nullable Version lastRead;
 
-    StoredValues(Function<Key, Version> latest) {
+    StoredValues(Function<Key, Version> latest, Deadlines deadlines) {
+        this.deadlines = deadlines;
         this.latest = latest;
     }
 
@@ -33,7 +35,9 @@ final class StoredValues {
         }
         Version version = read(key);
         byte[] value = version.value();
-        Outline outline = value == null ? new Outline(0, ABSENT) : new Outline(version.timestamp(), value.length);
+        Outline outline = value == null
+                ? new Outline(0, ABSENT, Version.NEVER)
+                : new Outline(version.timestamp(), value.length, version.expires());
         if (outline.length() > LARGE_BYTES) {
             large = large == null ? new HashMap<>() : large;
             large.put(key, outline);
@@ -47,7 +51,7 @@ final class StoredValues {
 
     private Version read(Key key) {
         if (lastRead == null || !lastRead.key().equals(key)) {
-            lastRead = latest.apply(key);
+            lastRead = deadlines.judge(latest.apply(key));
         }
         return lastRead;
     }

@@ -1,12 +1,15 @@
 package io.stillframe.range.state;
 
 import static io.stillframe.range.state.FieldWriter.skippable;
+import static io.stillframe.range.state.StoredNumbers.EXPIRE_GUARDS;
+import static io.stillframe.range.state.StoredNumbers.LIFETIMES;
 import static io.stillframe.range.state.StoredNumbers.WHENS;
 import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
@@ -34,6 +37,9 @@ final class TaggedAttempts {
     private static final int DEADLINE = 12;
     private static final int AT_LEAST = 13;
     private static final int ANCHOR = 14;
+    private static final int EXPIRE = 15;
+    private static final int APPEND = 16;
+    private static final int INSPECT = 17;
 
     // The fields of a condition or a step.
     private static final int KEY = 1;
@@ -44,6 +50,8 @@ final class TaggedAttempts {
     private static final int DELTA = 6;
     private static final int TIMESTAMP = 7;
     private static final int LEAST = 8;
+    private static final int LIFETIME_KIND = 9;
+    private static final int LIFETIME_AMOUNT = 10;
 
     private static final int HEAD_BYTES = 48;
     private static final int BYTES_PER_STEP = 24;
@@ -126,7 +134,10 @@ final class TaggedAttempts {
                 case HAS_VERSION -> conditions = plus(conditions, readHasVersion(in.fields()));
                 case SET -> steps = plus(steps, readSet(in.fields()));
                 case INCREMENT -> steps = plus(steps, readIncrement(in.fields()));
-                case READ -> steps = plus(steps, readRead(in.fields()));
+                case READ -> steps = plus(steps, new Step.Read(readKey(in.fields())));
+                case INSPECT -> steps = plus(steps, new Step.Inspect(readKey(in.fields())));
+                case EXPIRE -> steps = plus(steps, readExpire(in.fields()));
+                case APPEND -> steps = plus(steps, readAppend(in.fields()));
                 default -> in.skip();
             }
         }
@@ -173,10 +184,17 @@ final class TaggedAttempts {
 
     private static void writeStep(FieldWriter out, Step step) {
         switch (step) {
-            case Step.Set(Key key, var value, Step.When when, var expected, boolean returnPrevious) -> {
+            case Step.Set(
+                    Key key,
+                    var value,
+                    Step.When when,
+                    var expected,
+                    boolean returnPrevious,
+                    Lifetime lifetime) -> {
                 int start = out.begin(SET);
                 out.bytes(KEY, key.bytes()).nullableBytes(VALUE, value).varint(WHEN, WHENS.numberOf(when));
-                out.nullableBytes(EXPECTED, expected)
+                writeLifetime(out, lifetime)
+                        .nullableBytes(EXPECTED, expected)
                         .flag(RETURN_PREVIOUS, returnPrevious)
                         .end(start);
             }
@@ -184,11 +202,34 @@ final class TaggedAttempts {
                 int start = out.begin(INCREMENT);
                 out.bytes(KEY, key.bytes()).varint(DELTA, delta).end(start);
             }
+            case Step.Expire(Key key, Lifetime lifetime, Step.Expire.Only only) -> {
+                int start = out.begin(EXPIRE);
+                writeLifetime(out.bytes(KEY, key.bytes()), lifetime)
+                        .varint(WHEN, EXPIRE_GUARDS.numberOf(only))
+                        .end(start);
+            }
+            case Step.Append(Key key, byte[] suffix) -> {
+                int start = out.begin(APPEND);
+                out.bytes(KEY, key.bytes()).bytes(VALUE, suffix).end(start);
+            }
+            case Step.Inspect(Key key) -> {
+                int start = out.begin(INSPECT);
+                out.bytes(KEY, key.bytes()).end(start);
+            }
             case Step.Read(Key key) -> {
                 int start = out.begin(READ);
                 out.bytes(KEY, key.bytes()).end(start);
             }
         }
+    }
+
+    private static FieldWriter writeLifetime(FieldWriter out, Lifetime lifetime) {
+        return out.varint(LIFETIME_KIND, LIFETIMES.numberOf(lifetime.kind()))
+                .varint(LIFETIME_AMOUNT, lifetime.amount());
+    }
+
+    static Lifetime lifetimeOf(int kind, long amount) {
+        return kind == 0 ? Lifetime.UNLIMITED : new Lifetime(LIFETIMES.constantOf(kind), amount);
     }
 
     private static Condition readHasVersion(FieldReader in) {
@@ -223,6 +264,8 @@ final class TaggedAttempts {
         Step.When when = Step.When.ALWAYS;
         byte[] expected = null;
         boolean returnPrevious = false;
+        int kind = 0;
+        long amount = 0;
         while (in.next()) {
             switch (in.number()) {
                 case KEY -> key = in.key();
@@ -230,10 +273,42 @@ final class TaggedAttempts {
                 case WHEN -> when = WHENS.constantOf(in.count());
                 case EXPECTED -> expected = in.bytes();
                 case RETURN_PREVIOUS -> returnPrevious = in.flag();
+                case LIFETIME_KIND -> kind = in.count();
+                case LIFETIME_AMOUNT -> amount = in.varint();
                 default -> in.skip();
             }
         }
-        return new Step.Set(key, value, when, expected, returnPrevious);
+        return new Step.Set(key, value, when, expected, returnPrevious, lifetimeOf(kind, amount));
+    }
+
+    private static Step readExpire(FieldReader in) {
+        Key key = Key.EMPTY;
+        int only = 0;
+        int kind = 0;
+        long amount = 0;
+        while (in.next()) {
+            switch (in.number()) {
+                case KEY -> key = in.key();
+                case WHEN -> only = in.count();
+                case LIFETIME_KIND -> kind = in.count();
+                case LIFETIME_AMOUNT -> amount = in.varint();
+                default -> in.skip();
+            }
+        }
+        return new Step.Expire(key, lifetimeOf(kind, amount), EXPIRE_GUARDS.constantOf(only));
+    }
+
+    private static Step readAppend(FieldReader in) {
+        Key key = Key.EMPTY;
+        byte[] suffix = {};
+        while (in.next()) {
+            switch (in.number()) {
+                case KEY -> key = in.key();
+                case VALUE -> suffix = in.bytes();
+                default -> in.skip();
+            }
+        }
+        return new Step.Append(key, suffix);
     }
 
     private static Step readIncrement(FieldReader in) {
@@ -249,7 +324,7 @@ final class TaggedAttempts {
         return new Step.Increment(key, delta);
     }
 
-    private static Step readRead(FieldReader in) {
+    private static Key readKey(FieldReader in) {
         Key key = Key.EMPTY;
         while (in.next()) {
             if (in.number() == KEY) {
@@ -258,6 +333,6 @@ final class TaggedAttempts {
                 in.skip();
             }
         }
-        return new Step.Read(key);
+        return key;
     }
 }

@@ -40,6 +40,9 @@ final class TaggedTransactions {
     private static final int COMMITTED = 15;
     private static final int CODE = 16;
     private static final int MESSAGE = 17;
+    private static final int VALID_BEFORE = 18;
+    private static final int LIFETIME_KIND = 19;
+    private static final int LIFETIME_AMOUNT = 20;
 
     private final List<TryId> ids = new ArrayList<>(1);
     private List<Span> parts = List.of();
@@ -53,6 +56,9 @@ final class TaggedTransactions {
     private long least = KeyUse.UNBOUNDED;
     private long base;
     private long risenBy;
+    private long validBefore = Long.MAX_VALUE;
+    private int lifetimeKind;
+    private long lifetimeAmount;
     private boolean committed;
     private Response.@Nullable Failure failure;
 
@@ -77,6 +83,9 @@ final class TaggedTransactions {
                 case BASE -> base = in.varint();
                 case RISEN_BY -> risenBy = in.varint();
                 case COMMITTED -> committed = in.flag();
+                case VALID_BEFORE -> validBefore = in.fixed();
+                case LIFETIME_KIND -> lifetimeKind = in.count();
+                case LIFETIME_AMOUNT -> lifetimeAmount = in.varint();
                 case CODE -> code = in.count();
                 case MESSAGE ->
                     failure = new Response.Failure(
@@ -126,7 +135,7 @@ final class TaggedTransactions {
             case TaggedEntries.PREPARE ->
                 new LogCommand.Prepare(id, read.anchor, read.attempt().write());
             case TaggedEntries.DECIDE ->
-                new LogCommand.Decide(id, read.attempt(), read.parts, read.timestamp, read.failure);
+                new LogCommand.Decide(id, read.attempt(), read.parts, read.timestamp, read.failure, read.validBefore);
             case TaggedEntries.RESOLVE -> new LogCommand.Resolve(read.key, id, read.timestamp);
             case TaggedEntries.HOLD_SPAN ->
                 new LogCommand.HoldSpan(
@@ -151,6 +160,9 @@ final class TaggedTransactions {
         TaggedAttempts.writeAttempt(out, decide.attempt());
         out.end(start);
         writeParts(out, decide.parts());
+        if (decide.validBefore() != Long.MAX_VALUE) {
+            out.fixed(VALID_BEFORE, decide.validBefore());
+        }
         Response.Failure failure = decide.failure();
         if (failure != null) {
             out.varint(CODE, StoredNumbers.ERROR_CODES.numberOf(failure.code()))
@@ -168,6 +180,8 @@ final class TaggedTransactions {
         writeTry(out, hold.id).bytes(ANCHOR, hold.anchor.bytes()).bytes(KEY, hold.key.bytes());
         out.varint(ACCESS, StoredNumbers.ACCESSES.numberOf(hold.use.access())).nullableBytes(VALUE, hold.value);
         out.varint(DELTA, hold.use.delta()).varint(BASE, base);
+        out.varint(LIFETIME_KIND, StoredNumbers.LIFETIMES.numberOf(hold.lifetime.kind()));
+        out.varint(LIFETIME_AMOUNT, hold.lifetime.amount());
         if (hold.use.least() != KeyUse.UNBOUNDED) {
             out.item(LEAST, hold.use.least());
         }
@@ -200,7 +214,14 @@ final class TaggedTransactions {
     private void addHoldTo(Holds holds) {
         KeyUse use = new KeyUse(StoredNumbers.ACCESSES.constantOf(access), delta, least);
         Hold hold = parts.isEmpty()
-                ? new Hold(ids.getFirst(), anchor, key, use, value, timestamp)
+                ? new Hold(
+                        ids.getFirst(),
+                        anchor,
+                        key,
+                        use,
+                        value,
+                        TaggedAttempts.lifetimeOf(lifetimeKind, lifetimeAmount),
+                        timestamp)
                 : new Hold(ids.getFirst(), anchor, parts.getFirst(), timestamp);
         holds.add(hold.resumedAt(timestamp + risenBy, committed), base);
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -22,6 +23,7 @@ import io.stillframe.range.hold.KeyUse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The part of applying an entry that makes, meets or ends {@link Holds}. The range must serve the entry's keys. */
@@ -38,9 +40,16 @@ final class TransactionApplier {
     private final RangeState state;
     private final Journal journal;
     private final Evaluation evaluation;
+    private final Function<Write, Trial> tryOut;
     private final Consumer<Version> put;
 
-    TransactionApplier(RangeState state, Journal journal, Evaluation evaluation, Consumer<Version> put) {
+    TransactionApplier(
+            RangeState state,
+            Journal journal,
+            Evaluation evaluation,
+            Function<Write, Trial> tryOut,
+            Consumer<Version> put) {
+        this.tryOut = tryOut;
         this.state = state;
         this.journal = journal;
         this.evaluation = evaluation;
@@ -57,26 +66,43 @@ final class TransactionApplier {
             return HeldKeys.REFUSAL;
         }
         Map<Key, Version> changes = HashMap.newHashMap(uses.size());
-        Outcome vote = evaluation.of(prepare.write(), version -> changes.put(version.key(), version));
+        Trial trial = tryOut.apply(prepare.write());
+        trial.versions().forEach(version -> changes.put(version.key(), version));
+        Outcome vote = trial.outcome();
         effects.addOutcome(vote);
         // A failed step holds its keys too: it is the answer only if every other part's conditions hold at that moment.
         if (!(vote instanceof Outcome.ConditionFailed)) {
-            uses.forEach((key, use) -> hold(prepare, key, use, changes.get(key), effects));
+            uses.forEach((key, use) -> hold(prepare, key, use, changes.get(key), trial, effects));
         }
-        return replies.admit(vote);
+        Response reply = replies.admit(vote);
+        return trial.validBefore() != Long.MAX_VALUE && reply instanceof Response.Written yes && yes.applied()
+                ? new Response.LimitedVote(yes, trial.validBefore())
+                : reply;
     }
 
     private void hold(
-            LogCommand.Prepare prepare, Key key, KeyUse wanted, @Nullable Version change, RunningHash effects) {
+            LogCommand.Prepare prepare,
+            Key key,
+            KeyUse wanted,
+            @Nullable Version change,
+            Trial trial,
+            RunningHash effects) {
         Holds holds = state.openHolds();
         KeyUse use = change != null || holds.isHeld(key) ? wanted : KeyUse.READ;
         byte[] value = change == null ? null : change.value();
+        Lifetime lifetime = change == null ? Lifetime.UNLIMITED : trial.lifetimeOf(change);
         long base = 0;
-        if (use.access() == Access.ADD && value != null) {
+        if (!lifetime.isUnlimited()) {
+            // Adders could not share it, since some might commit before its deadline and some after.
+            use = KeyUse.WRITE;
+        } else if (use.access() == Access.ADD && value != null) {
             base = Long.parseLong(new String(value, US_ASCII)) - use.delta();
             value = null;
         }
-        add(new Hold(prepare.id(), prepare.anchor(), key, use, value, state.applied.timestamp()), base, effects);
+        add(
+                new Hold(prepare.id(), prepare.anchor(), key, use, value, lifetime, state.applied.timestamp()),
+                base,
+                effects);
     }
 
     private void add(Hold hold, long base, RunningHash effects) {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
@@ -30,39 +31,58 @@ public final class WriteEvaluator {
             new Outcome.Failed(WRITE_RETURNS_TOO_MUCH.code(), WRITE_RETURNS_TOO_MUCH.message());
     private static final int INTEGER_BYTES_MAX = 20;
 
+    /** Each append copies its whole value, so a write of very many could take minutes. */
+    private static final long COPIED_BYTES_MAX = 256 << 20;
+
     private final Consumer<Version> put;
+    private final Deadlines deadlines;
     private final StoredValues stored;
     private final long timestamp;
 
     /** Null if there is only one step, whose change nothing can read or undo. */
     private final @Nullable Map<Key, Version> changed;
 
+    /** The values that it returns, and the stored ones that it writes again. */
     private long returnedBytes;
+
+    private long copiedBytes;
 
     private WriteEvaluator(Function<Key, Version> latest, Consumer<Version> put, long timestamp, int steps) {
         this.changed = steps > 1 ? new LinkedHashMap<>() : null;
         this.put = put;
-        this.stored = new StoredValues(latest);
+        this.deadlines = new Deadlines(timestamp);
+        this.stored = new StoredValues(latest, deadlines);
         this.timestamp = timestamp;
     }
 
     static Outcome apply(Write write, long timestamp, Function<Key, Version> latest, Consumer<Version> put) {
         boolean single = write.conditions().isEmpty() && write.steps().size() == 1 && !write.hasDeadline();
-        if (single && write.steps().getFirst() instanceof Step.Set set && isBlind(set)) {
+        if (single
+                && write.steps().getFirst() instanceof Step.Set set
+                && isBlind(set)
+                && set.lifetime().isUnlimited()) {
             put.accept(new Version(set.key(), timestamp, set.value()));
             return new Outcome.Written(timestamp, ONE_STEP_DONE);
         }
-        WriteEvaluator evaluator =
-                new WriteEvaluator(latest, put, timestamp, write.steps().size());
+        return new WriteEvaluator(latest, put, timestamp, write.steps().size()).evaluate(write);
+    }
+
+    static Trial tryOut(Write write, long timestamp, Function<Key, Version> latest) {
+        List<Version> versions = new ArrayList<>(1);
+        WriteEvaluator evaluator = new WriteEvaluator(
+                latest, versions::add, timestamp, write.steps().size());
+        Outcome outcome = evaluator.evaluate(write);
+        return new Trial(outcome, versions, evaluator.deadlines.moving(), evaluator.deadlines.validBefore());
+    }
+
+    private Outcome evaluate(Write write) {
         for (Condition condition : write.conditions()) {
-            if (!evaluator.holds(condition)) {
+            if (!holds(condition)) {
                 return new Outcome.ConditionFailed(timestamp);
             }
         }
         // After the conditions, since a false one may show that an earlier copy of this write was applied.
-        return timestamp > write.deadline()
-                ? new Outcome.PastDeadline(timestamp, write.deadline())
-                : evaluator.applySteps(write);
+        return timestamp > write.deadline() ? new Outcome.PastDeadline(timestamp, write.deadline()) : applySteps(write);
     }
 
     /** The reply of a write that was applied at this timestamp, worked out again from the versions just before it. */
@@ -106,7 +126,9 @@ public final class WriteEvaluator {
     }
 
     private static boolean isBlind(Step.Set set) {
-        return set.when() == Step.When.ALWAYS && !set.returnPrevious();
+        return set.when() == Step.When.ALWAYS
+                && !set.returnPrevious()
+                && set.lifetime().kind() != Lifetime.Kind.KEPT;
     }
 
     private Outcome applySteps(Write write) {
@@ -119,7 +141,7 @@ public final class WriteEvaluator {
             }
             byte[] returned = result.value();
             returnedBytes += returned == null ? 0 : returned.length;
-            if (returnedBytes > Limits.REQUEST_BYTES_MAX) {
+            if (returnedBytes > Limits.REQUEST_BYTES_MAX || copiedBytes > COPIED_BYTES_MAX) {
                 return RETURNS_TOO_MUCH;
             }
             results.add(result);
@@ -137,6 +159,7 @@ public final class WriteEvaluator {
         return switch (result.status()) {
             case NOT_AN_INTEGER -> "value is not an integer or out of range";
             case OVERFLOW -> "increment or decrement would overflow";
+            case TOO_LONG -> "the append would make a value of over 4 MiB";
             case DONE, SKIPPED -> null;
         };
     }
@@ -146,7 +169,48 @@ public final class WriteEvaluator {
             case Step.Read read -> StepResult.of(Status.DONE, valueOf(read.key()));
             case Step.Increment increment -> increment(increment);
             case Step.Set set -> set(set);
+            case Step.Expire expire -> expire(expire);
+            case Step.Append append -> append(append.key(), append.suffix());
+            case Step.Inspect(Key key) ->
+                StepResult.of(
+                        Status.DONE,
+                        lengthOf(key) == StoredValues.ABSENT
+                                ? null
+                                : new Step.Inspect.Summary(lengthOf(key), lifetimeOf(key)).encode());
         };
+    }
+
+    /** The version has the whole value, so a backup or a standby needs no older one, which may have expired there. */
+    private StepResult expire(Step.Expire step) {
+        Key key = step.key();
+        boolean wanted = lengthOf(key) != StoredValues.ABSENT && deadlines.allows(step, lifetimeOf(key));
+        if (wanted) {
+            change(key, valueToRewrite(key), step.lifetime());
+        }
+        return StepResult.of(wanted ? Status.DONE : Status.SKIPPED, null);
+    }
+
+    private StepResult append(Key key, byte[] suffix) {
+        int length = Math.max(0, lengthOf(key)) + suffix.length;
+        if (length > Limits.VALUE_BYTES_MAX) {
+            return new StepResult(Status.TOO_LONG, null);
+        }
+        byte[] start = valueToRewrite(key);
+        byte[] value = start == null ? new byte[length] : Arrays.copyOf(start, length);
+        System.arraycopy(suffix, 0, value, length - suffix.length, suffix.length);
+        copiedBytes += length;
+        change(key, value, Lifetime.KEPT);
+        return new StepResult(Status.DONE, Integer.toString(length).getBytes(US_ASCII));
+    }
+
+    private byte @Nullable [] valueToRewrite(Key key) {
+        returnedBytes += changedVersion(key) == null ? Math.max(0, lengthOf(key)) : 0;
+        return valueOf(key);
+    }
+
+    private Lifetime lifetimeOf(Key key) {
+        Version version = changedVersion(key);
+        return deadlines.lifetimeOf(key, version == null ? stored.outline(key).expires() : version.expires());
     }
 
     private StepResult set(Step.Set set) {
@@ -158,7 +222,7 @@ public final class WriteEvaluator {
             case IF_EQUAL -> hasValue(set.key(), set.expected());
         };
         if (wanted) {
-            change(set.key(), set.value());
+            change(set.key(), set.value(), set.lifetime());
         }
         return StepResult.of(wanted ? Status.DONE : Status.SKIPPED, previous);
     }
@@ -175,7 +239,7 @@ public final class WriteEvaluator {
         try {
             long sum = Math.addExact(current.getAsLong(), increment.delta());
             byte[] value = Long.toString(sum).getBytes(US_ASCII);
-            change(increment.key(), value);
+            change(increment.key(), value, Lifetime.KEPT);
             return new StepResult(Status.DONE, value);
         } catch (ArithmeticException overflow) {
             return new StepResult(Status.OVERFLOW, null);
@@ -200,8 +264,9 @@ public final class WriteEvaluator {
         return value == null ? StoredValues.ABSENT : value.length;
     }
 
-    private void change(Key key, byte @Nullable [] value) {
-        Version version = new Version(key, timestamp, value);
+    private void change(Key key, byte @Nullable [] value, Lifetime lifetime) {
+        Version version =
+                deadlines.newVersion(key, value, lifetime.kind() == Lifetime.Kind.KEPT ? lifetimeOf(key) : lifetime);
         if (changed == null) {
             put.accept(version);
         } else {

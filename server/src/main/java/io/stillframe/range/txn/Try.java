@@ -57,6 +57,10 @@ final class Try implements Proposal.Stamper {
     private @Nullable SpanCheck spanCheck;
     private Phase phase = Phase.PREPARING;
     private long newestVote;
+
+    /** From this timestamp on, a deadline would change some part's vote. */
+    private long validBefore = Long.MAX_VALUE;
+
     private long returnedBytes;
     private boolean hasFailedStep;
     private Response.@Nullable Failure refusal;
@@ -135,6 +139,11 @@ final class Try implements Proposal.Stamper {
     }
 
     private void onVote(Part part, Response vote) {
+        if (vote instanceof Response.LimitedVote limited) {
+            validBefore = Math.min(validBefore, limited.validBefore());
+            onVote(part, limited.vote());
+            return;
+        }
         awaited.remove(part);
         boolean mayHold =
                 !HeldKeys.REFUSAL.equals(vote) && !(vote instanceof Response.Written written && !written.applied());
@@ -228,7 +237,12 @@ final class Try implements Proposal.Stamper {
                 transaction.anchor,
                 List.of());
         LogCommand.Decide decision = new LogCommand.Decide(
-                id, LogCommand.Attempt.of(transaction.attempt).with(rest), spans, falseAt, refusal);
+                id,
+                LogCommand.Attempt.of(transaction.attempt).with(rest),
+                spans,
+                falseAt,
+                refusal,
+                falseAt == 0 ? validBefore : Long.MAX_VALUE);
         long above = Math.max(
                 transaction.attempt.after(), Math.max(newestVote, falseAt == SpanCheck.FROM_NOW_ON ? 0 : falseAt));
         boolean patient = spanCheck == null;

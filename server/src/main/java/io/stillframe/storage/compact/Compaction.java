@@ -2,6 +2,7 @@ package io.stillframe.storage.compact;
 
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.MergedRows;
 import io.stillframe.storage.row.RowSource;
@@ -83,7 +84,7 @@ final class Compaction {
     }
 
     /** Writes the next step's segment, if it needs one. The state must be pinned. */
-    Step prepare(Stored stored, long threshold) {
+    Step prepare(Stored stored, long threshold, ExpiryGuard guard) {
         List<Run> inputs = stored.runs().stream().filter(this::uses).toList();
         MergedRows rows = RunRows.merged(inputs, left);
         if (!rows.hasRow()) {
@@ -99,7 +100,8 @@ final class Compaction {
                     (long) inputs.size() * sizes.blockBytes());
         }
         SegmentWriter writer = catalog.newSegment();
-        GarbageFilter filter = new GarbageFilter(rows, threshold, stored.beneath(inputs.getFirst()), left.start());
+        GarbageFilter filter =
+                new GarbageFilter(rows, threshold, guard, stored.beneath(inputs.getFirst()), left.start());
         Cursor end;
         try {
             end = rewrite(rows, filter, writer);

@@ -193,7 +193,7 @@ final class Compactor {
         if (expired.isEmpty() || !expired.stream().allMatch(this::isFree)) {
             return null;
         }
-        GcPolicy.Choice choice = gcPolicy.choose(expired, now);
+        GcPolicy.Choice choice = gcPolicy.choose(expired, now, threshold.expiryGuard());
         List<Run> chosen = choice.runs();
         List<Run> inputs = room.prefixThatFits(chosen, 2);
         if (inputs.size() < chosen.size()) {
@@ -222,7 +222,7 @@ final class Compactor {
 
     /** Returns whether the compaction is done. */
     private boolean advance(Compaction compaction, Stored stored) {
-        Compaction.Step step = compaction.prepare(stored, threshold.get());
+        Compaction.Step step = compaction.prepare(stored, threshold.get(), threshold.expiryGuard());
         commit(step.bytesRead(), edit -> {
             if (compaction.apply(step, edit)) {
                 collectedVersions.addAndGet(step.dropped());

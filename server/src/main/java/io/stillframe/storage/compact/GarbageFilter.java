@@ -1,7 +1,9 @@
 package io.stillframe.storage.compact;
 
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
 import io.stillframe.storage.row.Bytes;
 import io.stillframe.storage.row.MergedRows;
 import io.stillframe.storage.row.Row;
@@ -12,10 +14,14 @@ import java.util.function.Predicate;
 /**
  * Copies a compaction's rows without the garbage. Of a key's versions at or below the GC threshold only the newest can
  * be read. If that is a delete it goes too, unless something older may lie beneath it.
+ *
+ * <p>So does a value whose deadline is at or below the threshold. If that must stay to hide an older one, it loses its bytes
+ * but keeps its deadline, which tells a watch when the key went.
  */
 final class GarbageFilter {
     private final MergedRows rows;
     private final long threshold;
+    private final ExpiryGuard guard;
     private final Predicate<Key> mayLieBeneath;
     private final Cursor start;
     private final Bytes newest = new Bytes();
@@ -23,9 +29,10 @@ final class GarbageFilter {
     private long bytesRead;
 
     /** Earlier steps took what comes before {@code start}, which may include versions of its key. */
-    GarbageFilter(MergedRows rows, long threshold, Predicate<Key> mayLieBeneath, Cursor start) {
+    GarbageFilter(MergedRows rows, long threshold, ExpiryGuard guard, Predicate<Key> mayLieBeneath, Cursor start) {
         this.rows = rows;
         this.threshold = threshold;
+        this.guard = guard;
         this.mayLieBeneath = mayLieBeneath;
         this.start = start;
     }
@@ -38,10 +45,10 @@ final class GarbageFilter {
         return bytesRead;
     }
 
-    /** Takes the present row, or all of its key's expired ones. */
+    /** Takes the present row, or all of its key's that are at or below the threshold. */
     void copyNext(SegmentWriter writer) {
         if (rows.timestamp() <= threshold) {
-            copyNewestExpired(writer);
+            copyNewestOld(writer);
         } else {
             bytesRead += rows.rowBytes();
             writer.add(rows);
@@ -49,7 +56,7 @@ final class GarbageFilter {
         }
     }
 
-    private void copyNewestExpired(SegmentWriter writer) {
+    private void copyNewestOld(SegmentWriter writer) {
         long key = rows.keyNumber();
         while (rows.hasRow() && rows.keyNumber() == key && rows.timestamp() <= threshold) {
             RowSource row = rows.whole();
@@ -59,7 +66,13 @@ final class GarbageFilter {
             dropped++;
             rows.next();
         }
-        if (Row.valueLength(newest.array(), 0) >= 0 || hidesSomething(Row.key(newest.array(), 0))) {
+        long expires = Row.expires(newest.array(), 0);
+        boolean expired =
+                Version.hasExpired(expires, threshold) && guard.mayCollect(Row.key(newest.array(), 0), expires);
+        if (expired) {
+            newest.truncate(Row.emptyExpired(newest.array(), 0));
+        }
+        if ((!expired && Row.valueLength(newest.array(), 0) >= 0) || hidesSomething(Row.key(newest.array(), 0))) {
             writer.add(newest.array(), 0);
             dropped--;
         }

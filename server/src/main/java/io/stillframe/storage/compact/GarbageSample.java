@@ -1,6 +1,7 @@
 package io.stillframe.storage.compact;
 
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.row.Interval;
@@ -32,6 +33,11 @@ final class GarbageSample {
         final Key key;
         final long timestamp;
         final boolean isDelete;
+        final boolean isEmpty;
+        final long expires;
+
+        /** Whether it has expired, and may be collected for that. */
+        boolean isDue;
 
         /** The timestamp of some later version, once one is known. */
         long replacedAt = Long.MAX_VALUE;
@@ -40,6 +46,15 @@ final class GarbageSample {
             key = row.key();
             timestamp = row.timestamp();
             isDelete = Row.valueLength(row.data(), row.at()) < 0;
+            isEmpty = Row.valueLength(row.data(), row.at()) == 0;
+            expires = Row.hasDeadline(Row.shape(row.data(), row.at()))
+                    ? row.version(key).expires()
+                    : Version.NEVER;
+        }
+
+        /** An expired value gives up its bytes wherever it lies. What is left of it is like a delete. */
+        boolean isReplaced(long threshold) {
+            return replacedAt <= threshold || (isDue && !isEmpty);
         }
     }
 
@@ -55,15 +70,27 @@ final class GarbageSample {
         }
     }
 
-    /** The share that a version at or below the threshold has replaced, in this run or in the newer ones. */
+    /** Returns whether more rows can be collected for their deadlines than at the last call. */
+    boolean noteDeadlines(long threshold, ExpiryGuard guard) {
+        boolean more = false;
+        for (Sampled row : rows) {
+            if (!row.isDue && row.timestamp <= threshold && Version.hasExpired(row.expires, threshold)) {
+                row.isDue = guard.mayCollect(row.key, row.expires);
+                more |= row.isDue;
+            }
+        }
+        return more;
+    }
+
+    /** The share that a version at or below the threshold has replaced, in this run or the newer ones, or that has expired. */
     double replacedShare(List<Run> newer, long threshold) {
         rows.stream().filter(row -> row.replacedAt > threshold).forEach(row -> lookUp(row, newer, threshold));
-        return shareOf(row -> row.replacedAt <= threshold);
+        return shareOf(row -> row.isReplaced(threshold));
     }
 
     /** The share of expired deletes, apart from those that {@link #replacedShare} has counted. */
     double deletesShare(long threshold) {
-        return shareOf(row -> row.isDelete && row.timestamp <= threshold && row.replacedAt > threshold);
+        return shareOf(row -> (row.isDelete || row.isDue) && row.timestamp <= threshold && !row.isReplaced(threshold));
     }
 
     private double shareOf(Predicate<Sampled> condition) {

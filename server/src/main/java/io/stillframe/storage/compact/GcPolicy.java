@@ -1,6 +1,7 @@
 package io.stillframe.storage.compact;
 
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.protocol.Key;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.run.Run;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -38,6 +40,8 @@ final class GcPolicy {
 
     /** A run never changes, so its sample holds until a compaction puts another object in its place. */
     private final Map<Run, GarbageSample> samples = new HashMap<>();
+
+    private final IdentityHashMap<Run, Boolean> hasDeadlines = new IdentityHashMap<>();
 
     /** Nothing is looked at again until this has changed. */
     private @Nullable Situation considered;
@@ -79,7 +83,7 @@ final class GcPolicy {
     }
 
     /** There is at least one expired run. */
-    Choice choose(List<Run> expired, long threshold) {
+    Choice choose(List<Run> expired, long threshold, ExpiryGuard guard) {
         Run oldest = expired.getFirst();
         boolean overdue = threshold - oldest.origin().openedAt() >= OVERDUE_NANOS;
         Situation situation = new Situation(
@@ -91,8 +95,14 @@ final class GcPolicy {
                         .orElse(0),
                 oldest.newest() <= threshold,
                 overdue || shortOfSpace);
-        if (situation.equals(considered) || (expired.size() == 1 && !situation.oldestHasExpired())) {
+        if (expired.size() == 1 && !situation.oldestHasExpired()) {
             return Choice.NONE;
+        }
+        samples.keySet().removeIf(sampled -> expired.stream().noneMatch(run -> run == sampled));
+        boolean deadlinesPassed = noteDeadlines(expired, threshold, guard);
+        if (situation.equals(considered) && !(deadlinesPassed && shortOfSpace)) {
+            // Deadlines pass one by one, so even a small store waits until they are worth a rewrite.
+            return deadlinesPassed ? new Choice(richInGarbage(expired, threshold), Interval.ALL) : Choice.NONE;
         }
         considered = situation;
         if (situation.isPressing() || isCheap(Run.bytesOf(expired))) {
@@ -100,6 +110,24 @@ final class GcPolicy {
         }
         List<Run> rich = richInGarbage(expired, threshold);
         return rich.isEmpty() ? narrowChange(expired) : new Choice(rich, Interval.ALL);
+    }
+
+    /** A run with deadlines gains garbage though nothing is written. */
+    private boolean noteDeadlines(List<Run> expired, long threshold, ExpiryGuard guard) {
+        hasDeadlines.keySet().removeIf(known -> expired.stream().noneMatch(run -> run == known));
+        boolean more = false;
+        for (Run run : expired) {
+            if (hasDeadlines.computeIfAbsent(
+                    run,
+                    _ -> run.slices().stream().anyMatch(slice -> slice.segment().hasDeadlines()))) {
+                more |= sampleOf(run).noteDeadlines(threshold, guard);
+            }
+        }
+        return more;
+    }
+
+    private GarbageSample sampleOf(Run run) {
+        return samples.computeIfAbsent(run, _ -> new GarbageSample(run, sizes.blockBytes()));
     }
 
     private boolean isCheap(long bytes) {
@@ -134,14 +162,13 @@ final class GcPolicy {
     }
 
     private List<Run> richInGarbage(List<Run> expired, long threshold) {
-        samples.keySet().removeIf(sampled -> expired.stream().noneMatch(run -> run == sampled));
         List<Run> best = List.of();
         double replacedBytes = 0;
         double deletesBytes = 0;
         for (int first = expired.size() - 1; first >= 0; first--) {
             List<Run> inputs = expired.subList(first, expired.size());
             Run run = inputs.getFirst();
-            GarbageSample sample = samples.computeIfAbsent(run, _ -> new GarbageSample(run, sizes.blockBytes()));
+            GarbageSample sample = sampleOf(run);
             replacedBytes += run.bytes() * sample.replacedShare(inputs.subList(1, inputs.size()), threshold);
             deletesBytes += run.bytes() * sample.deletesShare(threshold);
             // A delete is sure to go only when nothing lies beneath it.

@@ -94,6 +94,14 @@ public final class Row {
         stamp(data, at, timestamp);
     }
 
+    /** Drops the value's bytes from a row with a deadline, and gives the row's new length. */
+    public static int emptyExpired(byte[] data, int at) {
+        long expires = expires(data, at);
+        Fields.putInt(data, at + SHAPE_OFFSET, shapeOf(0, expires));
+        Fields.putLong(data, keyEnd(data, at), expires);
+        return bytes(data, at);
+    }
+
     public static void stamp(byte[] data, int at, long timestamp) {
         Fields.putLong(data, at + TIMESTAMP_OFFSET, timestamp);
     }

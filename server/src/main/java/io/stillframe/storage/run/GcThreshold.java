@@ -1,5 +1,6 @@
 package io.stillframe.storage.run;
 
+import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.storage.base.Engine;
@@ -13,6 +14,7 @@ public final class GcThreshold {
 
     private final AtomicLong current = new AtomicLong();
     private long saved;
+    private volatile ExpiryGuard expiryGuard = (_, _) -> false;
 
     public GcThreshold(Engine.View stored) {
         byte[] bytes = stored.get(Table.SYSTEM, ROW);
@@ -22,6 +24,14 @@ public final class GcThreshold {
 
     public long get() {
         return current.get();
+    }
+
+    public ExpiryGuard expiryGuard() {
+        return expiryGuard;
+    }
+
+    public void setExpiryGuard(ExpiryGuard guard) {
+        expiryGuard = guard;
     }
 
     public void raise(long threshold) {

@@ -71,9 +71,13 @@ public final class Segment {
         return summary.newest();
     }
 
-    /** Whether it may hold a delete, or two versions of a key. */
+    /** Whether it may hold a delete, a deadline, or two versions of a key. */
     public boolean mayHoldGarbage() {
         return index().mayHoldGarbage();
+    }
+
+    public boolean hasDeadlines() {
+        return index().hasDeadlines();
     }
 
     Segments owner() {

@@ -27,6 +27,7 @@ final class SegmentIndex {
     private static final int UNSTAMPED_FORMAT = 4;
 
     private static final int SALT_OFFSET = 4;
+    private static final int DEADLINES_FLAG = 2;
     private static final int GARBAGE_OFFSET = 8;
     private static final int SEPARATORS_OFFSET = 12;
 
@@ -71,10 +72,11 @@ final class SegmentIndex {
         return new SegmentIndex(stored, segment);
     }
 
-    static void write(boolean stamped, int salt, boolean hasGarbage, List<Entry> pages, Bytes out) {
+    static void write(
+            boolean stamped, int salt, boolean hasGarbage, boolean hasDeadlines, List<Entry> pages, Bytes out) {
         out.appendInt(stamped ? STAMPED_FORMAT : UNSTAMPED_FORMAT);
         out.appendInt(salt);
-        out.appendInt(hasGarbage ? 1 : 0);
+        out.appendInt((hasGarbage ? 1 : 0) | (hasDeadlines ? DEADLINES_FLAG : 0));
         Separators.write(pages.stream().map(Entry::first).toList(), out);
         for (Entry page : pages) {
             out.appendInt(page.offset());
@@ -91,6 +93,10 @@ final class SegmentIndex {
     }
 
     /** Whether it may hold a delete, or two versions of a key. */
+    boolean hasDeadlines() {
+        return (Fields.getInt(bytes, GARBAGE_OFFSET) & DEADLINES_FLAG) != 0;
+    }
+
     boolean mayHoldGarbage() {
         return Fields.getInt(bytes, GARBAGE_OFFSET) != 0;
     }

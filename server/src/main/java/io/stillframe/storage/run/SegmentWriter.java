@@ -40,6 +40,7 @@ public final class SegmentWriter {
     private int rowBytes;
     private int takenBytes;
     private boolean hasGarbage;
+    private boolean hasDeadlines;
 
     SegmentWriter(StoreSizes sizes, long id, @Nullable Segments owner) {
         this(sizes, id, owner, true);
@@ -146,7 +147,7 @@ public final class SegmentWriter {
     Segment.Summary seal() {
         endBlock(true);
         int rootAt = file.size();
-        SegmentIndex.write(stamped, (int) id, hasGarbage, index.pages(), file);
+        SegmentIndex.write(stamped, (int) id, hasGarbage, hasDeadlines, index.pages(), file);
         return new Segment.Summary(
                 id,
                 rowBytes,
@@ -191,6 +192,7 @@ public final class SegmentWriter {
 
     private void indexLastRow() {
         long hash = Row.hashOfKey(block.array(), lastRowAt);
+        hasDeadlines |= Row.hasDeadline(Row.shape(block.array(), lastRowAt));
         hasGarbage |= hash == lastHash || Row.valueLength(block.array(), lastRowAt) < 0;
         lastHash = hash;
         index.addRow(hash, Row.timestamp(block.array(), lastRowAt));

@@ -3,6 +3,7 @@ package io.stillframe.range.hold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.TryId;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ class HoldsTest {
     @Test
     void coordinatorsWhoseStampsCouldTieDoNotShareAKey() {
         Holds holds = new Holds();
-        holds.add(new Hold(tryOf(1, 0), KEY, KEY, ADDING.get(KEY), null, 10), 0);
+        holds.add(new Hold(tryOf(1, 0), KEY, KEY, ADDING.get(KEY), null, Lifetime.UNLIMITED, 10), 0);
 
         assertThat(holds.admit(tryOf(1, 0), ADDING)).isTrue();
         assertThat(holds.admit(tryOf(2, 0), ADDING)).isTrue();
@@ -39,7 +40,7 @@ class HoldsTest {
     @Test
     void incrementsThatCouldOverflowTogetherDoNotShareAKey() {
         Holds holds = new Holds();
-        holds.add(new Hold(tryOf(1, 0), KEY, KEY, ADDING.get(KEY), null, 10), Long.MAX_VALUE - 1);
+        holds.add(new Hold(tryOf(1, 0), KEY, KEY, ADDING.get(KEY), null, Lifetime.UNLIMITED, 10), Long.MAX_VALUE - 1);
 
         assertThat(holds.admit(tryOf(2, 0), ADDING)).isFalse();
     }

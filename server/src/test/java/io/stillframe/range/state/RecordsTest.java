@@ -8,8 +8,10 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
@@ -176,6 +178,11 @@ class RecordsTest {
             case "Version" -> new Version(Key.of(bytes), 0, random.nextBoolean() ? bytes : null);
             case "UnchangedSince" -> construct(Condition.HasVersion.class);
             case "AtLeast" -> construct(positional ? Condition.HasVersion.class : kind);
+            case "Expire", "Append", "Inspect" -> construct(positional ? Step.Set.class : kind);
+            case "Lifetime" -> {
+                Lifetime lifetime = (Lifetime) construct(kind);
+                yield positional || lifetime.isUnlimited() ? Lifetime.UNLIMITED : lifetime;
+            }
             case "Write" -> {
                 Write write = (Write) construct(kind);
                 yield positional

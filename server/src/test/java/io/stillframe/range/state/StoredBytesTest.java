@@ -7,6 +7,7 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -22,12 +23,14 @@ import io.stillframe.storage.Store;
 import io.stillframe.storage.run.Parcel;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -99,6 +102,7 @@ class StoredBytesTest {
             apply(left, new LogCommand.Attempt(SESSION, 5, 5, START, new long[0], late));
             note("state", left.encode());
             takePartInTransactions(left);
+            useDeadlines(left);
         }
 
         assertThat(String.join("", lines)).isEqualTo(pinned());
@@ -118,8 +122,11 @@ class StoredBytesTest {
                         writer, anchor, new Write(List.of(), List.of(Step.put(A, bytes("held"))), true)));
         apply(state, new LogCommand.Raise(B, adder, timestamp));
         LogCommand.Attempt rest = new LogCommand.Attempt(SESSION, 6, 6, START, new long[0], debit.withAnchor(B));
-        apply(state, new LogCommand.Decide(decided, rest, List.of(FENCED), 0, null));
-        apply(state, new LogCommand.Decide(decided, rest, List.of(), START, new Response.Failure(ErrorCode.ERR, "no")));
+        apply(state, new LogCommand.Decide(decided, rest, List.of(FENCED), 0, null, Long.MAX_VALUE));
+        apply(
+                state,
+                new LogCommand.Decide(
+                        decided, rest, List.of(), START, new Response.Failure(ErrorCode.ERR, "no"), Long.MAX_VALUE));
         note("state", state.encode());
         note("receipts", state.encodeReceipts());
         assertThat(new RangeStore(store).recover().states().getFirst().encode()).isEqualTo(state.encode());
@@ -128,6 +135,30 @@ class StoredBytesTest {
         note("state", state.encode());
         apply(state, new LogCommand.HoldSpan(adder, anchor, FENCED));
         note("receipts", state.encodeReceipts());
+    }
+
+    private void useDeadlines(RangeState state) {
+        IntStream.rangeClosed(1, 2)
+                .forEach(number -> apply(state, new LogCommand.Resolve(A, new TryId(SESSION, number), 0)));
+        TryId id = new TryId(SESSION, 4);
+        List<Step> steps = List.of(
+                Step.put(A, bytes("brief"), Lifetime.of(Duration.ofSeconds(1))),
+                new Step.Append(A, bytes("!")),
+                new Step.Expire(B, Lifetime.until(2 * START), Step.Expire.Only.IF_SOONER),
+                new Step.Inspect(B));
+        apply(state, new LogCommand.Prepare(id, A, new Write(List.of(), steps, true)));
+        note("receipts", state.encodeReceipts());
+        Write rest = new Write(List.of(), List.of(Step.put(A, bytes(""), Lifetime.KEPT)), true);
+        apply(
+                state,
+                new LogCommand.Decide(
+                        id,
+                        new LogCommand.Attempt(SESSION, 7, 7, START, new long[0], rest),
+                        List.of(),
+                        0,
+                        null,
+                        START));
+        apply(state, new LogCommand.Load(1, List.of(new Version(A, 0, bytes("row"), 2 * START))));
     }
 
     private String pinned() throws IOException {

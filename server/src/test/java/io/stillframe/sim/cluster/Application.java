@@ -28,6 +28,7 @@ interface Application {
         IntStream.rangeClosed(1, redisUsers).forEach(number -> all.add(new RedisUser(world, "redis" + number)));
         users.forEach(user -> user.introduce(all));
         all.addAll(Bank.open(world, List.copyOf(all)));
+        all.addAll(Tenant.startAll(world));
         if (shape.has(Extra.LARGE_VALUES)) {
             all.add(new LargeValueUser(world));
         }

@@ -111,6 +111,7 @@ public final class ClusterScenario {
         world.shape().settings().forEach((name, value) -> terminal.call(new Admin.SetSetting(name, value)));
         replicas.awaitAgreement();
         Bank.spread(world, terminal);
+        Tenant.spread(world, terminal);
         simulator.log(() -> "FORMED");
     }
 

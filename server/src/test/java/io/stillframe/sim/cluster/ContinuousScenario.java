@@ -23,6 +23,7 @@ import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -52,7 +53,7 @@ public final class ContinuousScenario {
 
     public ContinuousScenario(Simulator simulator) {
         this.simulator = simulator;
-        world = World.choose(simulator, simulator.chance(0.5) ? Set.of(Extra.BANK) : Set.of());
+        world = World.choose(simulator, simulator.chance(0.5) ? EnumSet.of(Extra.BANK, Extra.EXPIRY) : Set.of());
         simulator.log(world.shape()::toString);
         hosts = world.shape().hosts().stream()
                 .map(name -> new Host(world, name))

@@ -13,6 +13,8 @@ public enum Extra {
     LARGE_VALUES(0.04),
     /** The nodes begin on the previous release. */
     UPGRADE(0.2),
+    /** Tenants write keys that expire within seconds, and use them around their deadlines. */
+    EXPIRY(0.4),
     /** Tellers move money between accounts, and all users write keys of several ranges at once. */
     BANK(0.4),
     /** Consumers follow change feeds. Only their own scenario has them. */

@@ -21,10 +21,13 @@ final class Keyspace {
     /** The bank's, if the run has one. */
     final List<Key> accounts = new ArrayList<>();
 
+    /** The tenants', each in a group of its own. */
+    final List<Key> expiring = new ArrayList<>();
+
     /** Every key that clients use. */
     final List<Key> all = new ArrayList<>();
 
-    Keyspace(RandomGenerator random, boolean hasBank) {
+    Keyspace(RandomGenerator random, boolean hasBank, boolean hasExpiry) {
         int size = random.nextInt(2, 9);
         for (char letter = 'a'; letter < 'a' + size; letter++) {
             registers.add(Key.of(letter + "/register"));
@@ -34,6 +37,9 @@ final class Keyspace {
             if (hasBank) {
                 accounts.add(Key.of(letter + "/account"));
             }
+            if (hasExpiry && letter < 'e') {
+                expiring.add(Key.of("{t" + letter + "}lease"));
+            }
             if (letter % 3 == 1) {
                 String tag = "{" + letter + "}";
                 groups.add(List.of(Key.of(tag + "counter"), Key.of(tag + "x"), Key.of(tag + "y")));
@@ -42,6 +48,7 @@ final class Keyspace {
         all.addAll(registers);
         all.addAll(counters);
         all.addAll(accounts);
+        all.addAll(expiring);
         groups.forEach(all::addAll);
     }
 

@@ -14,6 +14,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.history.History;
+import io.stillframe.sim.history.Ledger;
 import io.stillframe.sim.history.Start;
 import io.stillframe.sim.history.Watch;
 import io.stillframe.sim.history.WriteCall;
@@ -40,6 +41,7 @@ final class RedisCaller {
 
     private final Simulator simulator;
     private final History history;
+    private final Ledger ledger;
     private final Keyspace keys;
     private final String name;
     private final boolean upgrades;
@@ -52,6 +54,7 @@ final class RedisCaller {
     RedisCaller(World world, String name, RedisLink link) {
         simulator = world.simulator();
         history = world.history();
+        ledger = world.ledger();
         keys = world.keys();
         upgrades = world.shape().has(Extra.UPGRADE);
         this.name = name;
@@ -228,6 +231,8 @@ final class RedisCaller {
     private static List<String> command(Step step) {
         String key = text(step.key());
         return switch (step) {
+            case Step.Expire _, Step.Append _, Step.Inspect _ ->
+                throw new IllegalArgumentException("only tenants take this step");
             case Step.Read _ -> List.of("GET", key);
             case Step.Increment increment -> List.of("INCRBY", key, "" + increment.delta());
             case Step.Set set when set.value() == null -> List.of("DEL", key);
@@ -253,8 +258,8 @@ final class RedisCaller {
                 .toList();
     }
 
-    private static Version version(Key key, List<?> valueAndTimestamp) {
-        return new Version(key, number(valueAndTimestamp.getLast()), bytes(valueAndTimestamp.getFirst()));
+    private Version version(Key key, List<?> valueAndTimestamp) {
+        return ledger.withItsDeadline(key, number(valueAndTimestamp.getLast()), bytes(valueAndTimestamp.getFirst()));
     }
 
     private static String text(Key key) {

@@ -43,9 +43,12 @@ final class WatchedStore {
 
     private Store.Batch record(Store.Batch batch, Store store) {
         List<Version> versions = new ArrayList<>();
+        long[] copiedThreshold = {0};
         Map<Parcel, Long> ingestedAt = new LinkedHashMap<>();
         return proxy(Store.Batch.class, (_, method, arguments) -> {
-            if (method.getName().equals("put")) {
+            if (method.getName().equals("raiseGcThreshold")) {
+                copiedThreshold[0] = (Long) arguments[0];
+            } else if (method.getName().equals("put") && !wasEmptied((Version) arguments[0], copiedThreshold[0])) {
                 versions.add((Version) arguments[0]);
             } else if (method.getName().equals("ingest")) {
                 ingestedAt.put((Parcel) arguments[0], (Long) arguments[1]);
@@ -60,6 +63,11 @@ final class WatchedStore {
             }
             return forward(batch, method, arguments);
         });
+    }
+
+    /** A copy may bring what its sender's GC has left of an expired value. */
+    private static boolean wasEmptied(Version version, long threshold) {
+        return Version.hasExpired(version.expires(), threshold) && version.value().length == 0;
     }
 
     /** A parcel's rows can be seen only through the store, where they have just become the newest. */

@@ -35,7 +35,7 @@ record World(
         return new World(
                 simulator,
                 shape,
-                new Keyspace(simulator.random(), shape.has(Extra.BANK)),
+                new Keyspace(simulator.random(), shape.has(Extra.BANK), shape.has(Extra.EXPIRY)),
                 ledger,
                 new History(simulator, ledger, shape.retention()),
                 new MemoryDestination(),

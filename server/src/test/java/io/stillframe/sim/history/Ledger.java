@@ -59,7 +59,7 @@ public final class Ledger {
         for (int i = 0; i < seen.size(); i++) {
             Version version = seen.get(i);
             if (!shows(version, at(version.key(), moment))) {
-                Long next = versionsOf(version.key()).higherKey(moment);
+                Long next = nextChange(version.key(), moment);
                 if (next == null) {
                     return OptionalLong.empty();
                 }
@@ -89,8 +89,22 @@ public final class Ledger {
         }
     }
 
-    /** The newest version at or before the timestamp. */
+    /** The first later timestamp at which the key is written, or expires. */
+    Long nextChange(Key key, long timestamp) {
+        Long written = versionsOf(key).higherKey(timestamp);
+        long expires = at(key, timestamp).expires();
+        return expires != Version.NEVER && (written == null || expires < written) ? (Long) expires : written;
+    }
+
+    /** The newest version at or before the timestamp. One that has expired by then is a delete at its deadline. */
     Version at(Key key, long timestamp) {
+        Version written = writtenBy(key, timestamp);
+        return written.expires() == Version.NEVER || timestamp < written.expires()
+                ? written
+                : new Version(key, Math.max(written.timestamp(), written.expires()), null);
+    }
+
+    private Version writtenBy(Key key, long timestamp) {
         Map.Entry<Long, Version> entry = versionsOf(key).floorEntry(timestamp);
         return entry == null ? Version.absent(key) : entry.getValue();
     }
@@ -99,14 +113,19 @@ public final class Ledger {
         return undone.contains(version);
     }
 
+    /** For an answer that has no place for the deadline. */
+    public Version withItsDeadline(Key key, long timestamp, byte[] value) {
+        return new Version(key, timestamp, value, writtenBy(key, timestamp).expires());
+    }
+
     boolean has(Version version) {
-        return at(version.key(), version.timestamp()).equals(version);
+        return writtenBy(version.key(), version.timestamp()).equals(version);
     }
 
     /** Equal versions that share the ledger's memory, so that a history can keep many answers with large values. */
     List<Version> shared(List<Version> versions) {
         return versions.stream()
-                .map(each -> has(each) ? at(each.key(), each.timestamp()) : each)
+                .map(each -> has(each) ? writtenBy(each.key(), each.timestamp()) : each)
                 .toList();
     }
 
@@ -157,7 +176,8 @@ public final class Ledger {
         byte[] value = version.value();
         String text =
                 value == null ? "deleted" : new String(value, 0, Math.min(value.length, 20), StandardCharsets.UTF_8);
-        return version.key() + "@" + version.timestamp() + "=" + text;
+        return version.key() + "@" + version.timestamp() + "=" + text
+                + (version.hasDeadline() ? " until " + version.expires() : "");
     }
 
     static List<String> firstNotIn(List<Version> versions, List<Version> others) {

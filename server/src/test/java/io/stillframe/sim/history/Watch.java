@@ -35,7 +35,7 @@ public final class Watch {
         if (!ledger.at(key, place).isLive() && endNanos - start.nanos >= retention.toNanos()) {
             return floor;
         }
-        Long change = ledger.versionsOf(key).higherKey(place);
+        Long change = ledger.nextChange(key, place);
         if (change == null) {
             throw new AssertionError("A transaction did not run, though " + key + " was unchanged: " + transaction);
         }

@@ -15,8 +15,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Gives every version in the ledger the one write that made it. */
 final class WriteCheck {
@@ -85,7 +87,8 @@ final class WriteCheck {
     /** The first timestamp above the floor at which the write gives its answer, and only versions that exist. */
     static OptionalLong firstFit(WriteCall call, long floor, Ledger ledger) {
         LongStream changes = call.keys().stream()
-                .flatMap(key -> ledger.versionsOf(key).tailMap(floor, false).keySet().stream())
+                .flatMap(key -> Stream.iterate(
+                        ledger.nextChange(key, floor), Objects::nonNull, change -> ledger.nextChange(key, change)))
                 .flatMapToLong(change -> LongStream.of(change, change + 1));
         return LongStream.concat(LongStream.of(floor + 1), changes.sorted())
                 .filter(timestamp -> {

@@ -1,0 +1,116 @@
+package io.stillframe.range.apply;
+
+import io.stillframe.mvcc.ExpiryGuard;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Messenger;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.storage.Store;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Tells the store which expired values it may collect.
+ *
+ * <p>An entry judges deadlines by its own stamp. A replica that lags, or replays its log after a crash, would differ from
+ * the others if it had collected a value that such an entry still sees. So a value goes only once its replica has flushed
+ * an entry stamped at or after the deadline. An idle range has none, so while the store asks in vain, this has the ranges
+ * sealed that are behind the GC threshold. That is at most one entry in each retention. See {@code journal/expiry.md}.
+ */
+public final class ExpiryHorizon implements ExpiryGuard {
+    public static final Duration TICK = Duration.ofMillis(500);
+    private static final int SEALS_PER_TICK = 128;
+
+    private record Reach(Span span, long timestamp) {}
+
+    private final LocalNode node;
+    private final ReplicaTable replicas;
+    private final Store store;
+    private final Messenger messenger;
+    private final Flusher flusher;
+    private final Map<Replica, Reach> flushed = new ConcurrentHashMap<>();
+    private final Map<Replica, Reach> flushing = new HashMap<>();
+    private final Queue<Replica> unsealed = new ArrayDeque<>();
+    private volatile boolean wanted;
+
+    public ExpiryHorizon(LocalNode node, ReplicaTable replicas, Store store, Messenger messenger, Flusher flusher) {
+        this.node = node;
+        this.replicas = replicas;
+        this.store = store;
+        this.messenger = messenger;
+        this.flusher = flusher;
+    }
+
+    @Override
+    public boolean mayCollect(Key key, long deadline) {
+        Replica replica = replicas.floor(key);
+        Reach reach = replica == null ? null : flushed.get(replica);
+        if (reach != null && deadline <= reach.timestamp() && reach.span().contains(key)) {
+            return true;
+        }
+        wanted = true;
+        return false;
+    }
+
+    /** A copy may be of an older state than the one that it replaces. */
+    public void onNewState(Replica replica) {
+        flushed.remove(replica);
+        flushing.remove(replica);
+    }
+
+    public void tick() {
+        if (wanted && unsealed.isEmpty()) {
+            wanted = false;
+            survey(store.gcThreshold());
+        }
+        for (int i = 0; i < SEALS_PER_TICK && !unsealed.isEmpty(); i++) {
+            seal(unsealed.remove(), store.gcThreshold());
+        }
+    }
+
+    private void survey(long threshold) {
+        flushed.keySet().removeIf(Replica::isGone);
+        for (Replica replica : replicas.inKeyOrder()) {
+            if (!replica.hasData() || hasFlushed(replica, threshold) || flushing.containsKey(replica)) {
+                continue;
+            }
+            Reach applied = new Reach(replica.shape().span(), replica.view().appliedAt());
+            if (applied.timestamp() < threshold) {
+                unsealed.add(replica);
+            } else {
+                flushing.put(replica, applied);
+                flusher.whenFlushed(() -> onFlushed(replica, applied));
+            }
+        }
+    }
+
+    private boolean hasFlushed(Replica replica, long threshold) {
+        Reach reach = flushed.get(replica);
+        return reach != null
+                && reach.timestamp() >= threshold
+                && reach.span().contains(replica.shape().span());
+    }
+
+    private void onFlushed(Replica replica, Reach reach) {
+        if (flushing.remove(replica, reach)) {
+            flushed.put(replica, reach);
+        }
+    }
+
+    private void seal(Replica replica, long timestamp) {
+        int leader = replica.isGone() ? RangeDescriptor.NO_NODE : replica.raft.leader();
+        if (leader == node.id()) {
+            replica.seal(timestamp);
+        } else if (leader != RangeDescriptor.NO_NODE) {
+            messenger.send(leader, new PeerMessage.SealRequest(replica.id, timestamp));
+        }
+    }
+}
