@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Span;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ final class MergedRuns {
     private static final int BUFFER_BYTES_MAX = 128 << 10;
 
     private final Span span;
-    private final PriorityQueue<RunReader> others = new PriorityQueue<>(MergedRuns::compare);
+    private final PriorityQueue<RunReader> others = new PriorityQueue<>(RunReader::compareKey);
 
     /** It stays out of the queue, so that a file which was sorted already costs one comparison a row. */
     private @Nullable RunReader least;
@@ -23,9 +24,11 @@ final class MergedRuns {
         this.span = span;
         List<Run> needed =
                 runs.stream().filter(run -> run.span().overlaps(span)).toList();
+        int sharedBytes =
+                Math.max(0, Arrays.mismatch(span.start().bytes(), span.end().bytes()));
         for (Run run : needed) {
             int bufferBytes = Math.clamp(BUFFERS_BYTES / needed.size(), RunReader.BUFFER_BYTES_MIN, BUFFER_BYTES_MAX);
-            RunReader reader = new RunReader(run, run.positionBefore(span.start()), bufferBytes);
+            RunReader reader = new RunReader(run, run.positionBefore(span.start()), bufferBytes, sharedBytes);
             while (advance(reader)) {
                 if (reader.row().compareKey(span.start()) >= 0) {
                     others.add(reader);
@@ -46,7 +49,7 @@ final class MergedRuns {
         RunReader reader = requireNonNull(least);
         if (!advance(reader)) {
             least = others.poll();
-        } else if (!others.isEmpty() && compare(others.element(), reader) < 0) {
+        } else if (!others.isEmpty() && others.element().compareKey(reader) < 0) {
             least = others.remove();
             others.add(reader);
         }
@@ -60,9 +63,5 @@ final class MergedRuns {
 
     private boolean advance(RunReader reader) {
         return reader.advance() && reader.row().isBeforeEndOf(span);
-    }
-
-    private static int compare(RunReader one, RunReader other) {
-        return one.row().compareKey(other.row());
     }
 }

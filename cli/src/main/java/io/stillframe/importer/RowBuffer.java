@@ -3,9 +3,7 @@ package io.stillframe.importer;
 import io.stillframe.backup.api.RowFormat;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Limits;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 
@@ -14,7 +12,9 @@ final class RowBuffer {
     private static final XXHash64 HASH = XXHashFactory.fastestJavaInstance().hash64();
 
     private final ByteWriter rows;
-    private final List<Integer> starts = new ArrayList<>();
+    private final IntStream.Builder starts = IntStream.builder();
+    private int count;
+    private long checksum;
 
     RowBuffer(int expectedBytes) {
         rows = new ByteWriter(expectedBytes);
@@ -26,8 +26,11 @@ final class RowBuffer {
         }
         requireAtMost(Limits.KEY_BYTES_MAX, key, "key", line);
         requireAtMost(Limits.VALUE_BYTES_MAX, value, "value", line);
-        starts.add(rows.writeLong(line).size());
+        int start = rows.writeLong(line).size();
         RowFormat.write(rows, key, value, expires);
+        starts.add(start);
+        count++;
+        checksum += HASH.hash(rows.array(), start, rows.size() - start, 0);
     }
 
     /** Whether the row fits without the buffer growing. An empty one takes any. */
@@ -36,36 +39,18 @@ final class RowBuffer {
     }
 
     boolean isEmpty() {
-        return starts.isEmpty();
+        return count == 0;
     }
 
     Sums sums() {
-        byte[] all = rows.array();
-        long checksum = 0;
-        for (int at : starts) {
-            checksum += HASH.hash(all, at, RowFormat.length(all, at), 0);
-        }
-        return new Sums(starts.size(), rows.size() - (long) starts.size() * Run.HEADER_BYTES, checksum);
+        return new Sums(count, rows.size() - (long) count * Run.HEADER_BYTES, checksum);
     }
 
     void writeSorted(Run.Writer run) {
         byte[] all = rows.array();
-        starts.sort((one, other) -> compareKeys(all, one, other));
-        for (int at : starts) {
+        for (int at : KeyOrder.sort(all, starts.build().toArray())) {
             run.add(all, at - Run.LINE_BYTES, Run.LINE_BYTES + RowFormat.length(all, at));
         }
-    }
-
-    private static int compareKeys(byte[] all, int one, int other) {
-        int oneKey = one + RowFormat.HEADER_BYTES;
-        int otherKey = other + RowFormat.HEADER_BYTES;
-        return Arrays.compareUnsigned(
-                all,
-                oneKey,
-                oneKey + RowFormat.keyLength(all, one),
-                all,
-                otherKey,
-                otherKey + RowFormat.keyLength(all, other));
     }
 
     private static void requireAtMost(int bytesMax, byte[] bytes, String what, long line) {

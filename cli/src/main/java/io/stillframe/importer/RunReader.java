@@ -13,12 +13,16 @@ final class RunReader {
     private final Run run;
     private final byte[] buffer;
     private final VersionView row = new VersionView();
+    private final int sharedBytes;
+    private long rank;
     private long bufferStart;
     private long bufferEnd;
     private long position;
     private long nextPosition;
 
-    RunReader(Run run, long start, int bufferBytes) {
+    /** All keys that are ever compared must agree in the first {@code sharedBytes}. */
+    RunReader(Run run, long start, int bufferBytes, int sharedBytes) {
+        this.sharedBytes = sharedBytes;
         this.run = run;
         this.buffer = new byte[bufferBytes];
         this.nextPosition = start;
@@ -36,7 +40,12 @@ final class RunReader {
         }
         RowFormat.show(buffer, offset() + Run.LINE_BYTES, row);
         nextPosition = keyStart + row.logicalBytes();
+        rank = KeyOrder.rank(buffer, row.keyAt + sharedBytes, row.keyLength - sharedBytes);
         return true;
+    }
+
+    int compareKey(RunReader other) {
+        return rank == other.rank ? row.compareKey(other.row) : Long.compare(rank, other.rank);
     }
 
     /** Only its key may be used. */

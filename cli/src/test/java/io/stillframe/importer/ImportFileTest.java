@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -165,6 +166,23 @@ class ImportFileTest implements ImportFile.Listener {
                         .isEqualTo(List.copyOf(expected.tailMap(from.key()).values()));
             }
         }
+    }
+
+    @Test
+    void keysThatDifferOnlyLateOrInLengthAreOrdered() throws IOException {
+        chunkBytes = 32 << 10;
+        Random random = new Random(1);
+        List<Version> rows = Stream.generate(() -> random.ints(random.nextInt(30), 0, 12)
+                        .mapToObj(n -> n > 1 ? "\0" : n == 1 ? "é" : "a")
+                        .collect(Collectors.joining("", "shared/", "")))
+                .distinct()
+                .limit(3000)
+                .map(key -> row(key, ""))
+                .toList();
+
+        assertThat(read(jsonOf(rows)))
+                .isEqualTo(
+                        rows.stream().sorted(Comparator.comparing(Version::key)).toList());
     }
 
     @Test
