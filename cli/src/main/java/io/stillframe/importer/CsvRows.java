@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Typed;
 import io.stillframe.protocol.Version;
@@ -23,49 +21,37 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
     /** Stands for bytes that are not UTF-8. Unlike the usual replacement, no text has it. */
     private static final char UNREADABLE = '\uFFFF';
 
-    /** The largest value, if it is all quotes. */
-    private static final int FIELD_CHARS_MAX = 2 * Limits.VALUE_BYTES_MAX + (64 << 10);
-
     /** A row. A field is null if the row ends before it. */
     record Fields(@Nullable String key, @Nullable String value, boolean blank) {}
 
     private final CsvHeader header;
     private final Spaces spaces;
-    private final Sorter sorter;
+    private final long linesBefore;
     private final int keyColumn;
     private final int valueColumn;
-    private RowBuffer rows;
+    private final RowBuffer rows;
     private @Nullable String key;
     private @Nullable String value;
     private boolean blank;
 
-    CsvRows(CsvHeader header, Spaces spaces, Sorter sorter) {
+    CsvRows(CsvHeader header, Spaces spaces, long linesBefore, RowBuffer rows) {
         this.header = header;
         this.spaces = spaces;
-        this.sorter = sorter;
+        this.linesBefore = linesBefore;
         this.keyColumn = header.columnOf("key");
         this.valueColumn = header.columnOf("value");
-        this.rows = new RowBuffer(sorter.chunkBytes());
+        this.rows = rows;
     }
 
-    void read(InputStream in) throws IOException {
+    void read(CsvReader.CsvReaderBuilder dialect, InputStream in) throws IOException {
         Reader text = new InputStreamReader(
                 in,
                 UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(String.valueOf(UNREADABLE)));
-        try (CsvReader<Fields> reader = CsvReader.builder()
-                .fieldSeparator(header.separator())
-                .trimWhitespacesAroundQuotes(header.padded() || spaces == Spaces.TRIM)
-                .allowUnclosedQuote(false)
-                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .maxBufferSize(FIELD_CHARS_MAX)
-                .build(this, text)) {
-            reader.skipLines(header.linesAbove() + 1);
+        try (CsvReader<Fields> reader = dialect.build(this, text)) {
             reader.forEach(this::add);
         } catch (CsvParseException e) {
             throw explain(e);
         }
-        handOver();
     }
 
     @Override
@@ -107,8 +93,9 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
         }
         String stripped = strip(field);
         if (!stripped.isEmpty() && stripped.length() < field.length()) {
-            throw bad("the key '" + Key.of(field)
-                    + "' has a space at one end. Pass --spaces trim to drop such spaces, or --spaces keep");
+            throw bad(
+                    "the key '" + Key.of(field)
+                            + "' has a space or an invisible character at one end. Pass --spaces trim to drop those, or --spaces keep");
         }
         return stripped;
     }
@@ -136,11 +123,7 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
         }
         byte[] keyBytes = bytesOf(row.key());
         byte[] valueBytes = bytesOf(row.value());
-        if (!rows.hasRoomFor(keyBytes, valueBytes)) {
-            handOver();
-            rows = new RowBuffer(sorter.chunkBytes());
-        }
-        rows.add(getStartingLineNumber(), keyBytes, valueBytes, Version.NEVER);
+        rows.add(line(), keyBytes, valueBytes, Version.NEVER);
     }
 
     private byte[] bytesOf(String field) {
@@ -150,9 +133,8 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
         return field.getBytes(UTF_8);
     }
 
-    private void handOver() {
-        RowBuffer full = rows;
-        sorter.add(() -> full);
+    private long line() {
+        return linesBefore + getStartingLineNumber();
     }
 
     private StillframeException explain(Throwable failure) {
@@ -166,6 +148,6 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
     }
 
     private StillframeException bad(String problem) {
-        return BadInput.at(getStartingLineNumber(), problem);
+        return BadInput.at(line(), problem);
     }
 }

@@ -42,10 +42,10 @@ public final class ImportFile {
         try (Sorter sorter = new Sorter(limits)) {
             if (header != null) {
                 header.notes().forEach(listener::onNote);
-                new CsvRows(header, spaces, sorter).read(in);
+                new CsvFormat(header, spaces).read(in, sorter);
             } else {
                 requireJson(start);
-                JsonLines.read(in, sorter);
+                JsonLines.FORMAT.read(in, 0, sorter);
             }
             return sorter.finish(listener::onChecked);
         }

@@ -1,7 +1,5 @@
 package io.stillframe.importer;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -11,15 +9,35 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.Base64;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads lines as {@code backup dump} prints them. The file is cut into chunks between rows, which are parsed side by side. */
+/** Reads lines as {@code backup dump} prints them. */
 final class JsonLines {
+    static final TextFormat FORMAT = new TextFormat() {
+        /** The start of the last line that begins with a brace, as even an indented object does. */
+        @Override
+        public int lastCut(byte[] text, int length) {
+            int anyLine = 0;
+            for (int at = length - 1; at > 0; at--) {
+                if (TextFormat.endsLine(text, at - 1)) {
+                    if (text[at] == '{') {
+                        return at;
+                    }
+                    anyLine = Math.max(anyLine, at);
+                }
+            }
+            return length < text.length ? 0 : anyLine;
+        }
+
+        @Override
+        public void parse(byte[] text, int length, long linesBefore, RowBuffer rows) throws IOException {
+            try (JsonParser parser = JSON.createParser(text, 0, length)) {
+                new JsonLines(parser, linesBefore, rows).readRows();
+            }
+        }
+    };
+
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
@@ -41,69 +59,7 @@ final class JsonLines {
         this.rows = rows;
     }
 
-    static void read(InputStream in, Sorter sorter) throws IOException {
-        CompletableFuture<Long> lines = completedFuture(0L);
-        byte[] rest = {};
-        boolean more = true;
-        while (more) {
-            byte[] chunk = Arrays.copyOf(rest, sorter.chunkBytes());
-            int filled = rest.length + in.readNBytes(chunk, rest.length, chunk.length - rest.length);
-            more = filled == chunk.length;
-            int length = more ? lastCut(chunk) : filled;
-            if (more && length == 0) {
-                sorter.awaitAll();
-                throw BadInput.at(
-                        lines.join() + 1, "it is longer than any row can be. Put one JSON object on each line");
-            }
-            rest = Arrays.copyOfRange(chunk, length, filled);
-            lines = submit(chunk, length, lines, sorter);
-        }
-    }
-
-    /** Gives the number of lines up to the chunk's end, which is known well before it has been parsed. */
-    private static CompletableFuture<Long> submit(
-            byte[] chunk, int length, CompletableFuture<Long> linesBefore, Sorter sorter) {
-        CompletableFuture<Long> lines = new CompletableFuture<>();
-        sorter.add(() -> {
-            lines.complete(countLineEnds(chunk, length) + linesBefore.join());
-            try (JsonParser parser = JSON.createParser(chunk, 0, length)) {
-                return new JsonLines(parser, linesBefore.join(), new RowBuffer(length)).readRows();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-        return lines;
-    }
-
-    /** The start of the last line that begins with a brace, as even an indented object does. Failing that, of any line. */
-    private static int lastCut(byte[] chunk) {
-        int anyLine = 0;
-        for (int at = chunk.length - 1; at > 0; at--) {
-            if (endsLine(chunk, at - 1)) {
-                if (chunk[at] == '{') {
-                    return at;
-                }
-                anyLine = Math.max(anyLine, at);
-            }
-        }
-        return anyLine;
-    }
-
-    private static long countLineEnds(byte[] chunk, int length) {
-        int count = 0;
-        for (int at = 0; at < length; at++) {
-            if (chunk[at] <= '\r' && endsLine(chunk, at)) {
-                count++;
-            }
-        }
-        return count;
-    }
-
-    private static boolean endsLine(byte[] chunk, int at) {
-        return chunk[at] == '\n' || (chunk[at] == '\r' && chunk[at + 1] != '\n');
-    }
-
-    private RowBuffer readRows() throws IOException {
+    private void readRows() throws IOException {
         try {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 line = linesBefore + parser.currentTokenLocation().getLineNr();
@@ -117,7 +73,7 @@ final class JsonLines {
                 readRow();
                 line = 0;
             }
-            return rows;
+
         } catch (JsonProcessingException e) {
             throw BadInput.at(
                     line != 0 ? line : linesBefore + parser.currentLocation().getLineNr(),

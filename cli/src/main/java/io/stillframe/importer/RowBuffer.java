@@ -33,11 +33,6 @@ final class RowBuffer {
         checksum += HASH.hash(rows.array(), start, rows.size() - start, 0);
     }
 
-    /** Whether the row fits without the buffer growing. An empty one takes any. */
-    boolean hasRoomFor(byte[] key, byte[] value) {
-        return isEmpty() || rows.size() + Run.HEADER_BYTES + key.length + value.length <= rows.array().length;
-    }
-
     boolean isEmpty() {
         return count == 0;
     }

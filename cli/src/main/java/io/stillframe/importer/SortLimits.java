@@ -6,7 +6,7 @@ import java.nio.file.Path;
  * What sorting may use.
  *
  * @param dir for temporary files
- * @param chunkBytes how much of the file a thread sorts at once. No JSON line may be longer
+ * @param chunkBytes how much of the file a thread sorts at once. No row may be longer
  * @param runsMax how many sorted files are read side by side
  */
 public record SortLimits(Path dir, int threads, int chunkBytes, int runsMax) {

@@ -84,9 +84,8 @@ class ImportFileTest implements ImportFile.Listener {
                 arguments("key,value\na ,1\n", "line 2: the key 'a"),
                 arguments("key,value\na,1\nkey,value\n", "line 3: it repeats the header"),
                 arguments("key,value\na,1\n\uFEFFkey,value\n", "line 3: "),
-                arguments("key,value\n" + "k".repeat(8193) + ",1\n", "line 2: the key has 8,193 bytes"),
                 arguments(
-                        "key,value\nb,1\nc," + "2".repeat(200) + "\nb,3\n",
+                        "key,value\nb,1\nc," + "2".repeat(90) + "\nb,3\n",
                         "line 4: the key 'b' is repeated from line 2"),
                 arguments(many + "{\"key\":\"Yg==\",\"value\":null}\n" + many + "junk", "line 11: the value is null"),
                 arguments(many + "{\"key\":\"Yg==\",\"value\":\"MQ", "line 11: it is not valid JSON"),
@@ -132,6 +131,8 @@ class ImportFileTest implements ImportFile.Listener {
         String quotes = "\"".repeat(Limits.VALUE_BYTES_MAX);
         List<Version> rows = List.of(row(key, quotes));
 
+        assertThatThrownBy(() -> read("key,value\n" + key + "k,1"))
+                .hasMessageStartingWith("line 2: the key has 8,193 bytes");
         assertThat(read(jsonOf(rows))).isEqualTo(rows);
         assertThat(read("key,value\n" + key + ",\"" + quotes + quotes + "\"")).isEqualTo(rows);
         assertThatThrownBy(() -> read(jsonOf(List.of(row("a", quotes + "!")))))
@@ -183,6 +184,26 @@ class ImportFileTest implements ImportFile.Listener {
         assertThat(read(jsonOf(rows)))
                 .isEqualTo(
                         rows.stream().sorted(Comparator.comparing(Version::key)).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",", ", "})
+    void csvIsNeverCutInsideQuotes(String separator) throws IOException {
+        Random random = new Random(1);
+        List<String> pieces = List.of("\"", "\n", "\r\n", ",", "x", " ", "é");
+        List<Version> rows = new ArrayList<>();
+        StringBuilder text = new StringBuilder("\"a title\r\nkey" + separator + "value\r\n");
+        for (int n = 1000; n < 1500; n++) {
+            String value =
+                    random.ints(10, 0, pieces.size()).mapToObj(pieces::get).collect(Collectors.joining());
+            String key = n + (n % 3 == 0 ? "\"disk" : "");
+            rows.add(row(key, value));
+            text.append(key + separator + '"' + value.replace("\"", "\"\"") + "\"\r\n");
+        }
+
+        assertThat(read(text.toString())).isEqualTo(rows);
+        assertThatThrownBy(() -> read(text + "short"))
+                .hasMessageStartingWith("line " + (text.toString().lines().count() + 1) + ":");
     }
 
     @Test
