@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * several at once. Any failure ends the pass, and the next one begins from what the job has by then.
  */
 public final class Sender implements AutoCloseable {
-    private static final int LANES_MAX = 12;
+    private static final int LANES_MAX = 24;
 
     /** A lane's buffers for reading, and a part that ends with the largest value, with room to spare. */
     private static final int HEAP_BYTES_PER_LANE = 24 << 20;

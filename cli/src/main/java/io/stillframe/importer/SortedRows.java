@@ -5,11 +5,14 @@ import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** All of a file's rows, of which any span can be read in key order. Any thread may use it. */
@@ -24,8 +27,10 @@ public final class SortedRows implements AutoCloseable {
     private final long runBytes;
     private final Span span;
     private final List<Key> cuts;
+    private final CompletableFuture<Long> compressedBytes;
 
-    SortedRows(List<Run> runs, Sums sums) {
+    /** The helper tries out compression meanwhile, whose library takes a while to load. */
+    SortedRows(List<Run> runs, Sums sums, Executor helper) {
         this.runs = runs;
         this.sums = sums;
         this.runBytes = runs.stream().mapToLong(Run::bytes).sum();
@@ -34,6 +39,7 @@ public final class SortedRows implements AutoCloseable {
                 Collections.min(spans.stream().map(Span::start).toList()),
                 Collections.max(spans.stream().map(Span::end).toList()));
         this.cuts = chooseCuts();
+        this.compressedBytes = CompletableFuture.supplyAsync(this::estimateCompressedBytes, helper);
     }
 
     /** From the least key to just after the greatest. */
@@ -42,7 +48,7 @@ public final class SortedRows implements AutoCloseable {
     }
 
     public ImportedFile describe() {
-        return new ImportedFile(sums.checksum(), sums.keys(), sums.bytes(), compressedBytes(), cuts);
+        return new ImportedFile(sums.checksum(), sums.keys(), sums.bytes(), Futures.await(compressedBytes), cuts);
     }
 
     @Override
@@ -97,7 +103,7 @@ public final class SortedRows implements AutoCloseable {
         return Key.of(Arrays.copyOf(group.bytes(), Math.min(group.length(), ImportedFile.CUT_BYTES_MAX)));
     }
 
-    private long compressedBytes() {
+    private long estimateCompressedBytes() {
         long plain = 0;
         long compressed = 0;
         for (Span part : parts(COMPRESSION_SAMPLES)) {

@@ -56,7 +56,7 @@ final class Sorter implements AutoCloseable {
         if (runs.isEmpty()) {
             throw BadInput.of("it has no rows");
         }
-        SortedRows rows = new SortedRows(List.copyOf(runs), sums);
+        SortedRows rows = new SortedRows(List.copyOf(runs), sums, threads);
         List<CompletableFuture<Void>> checks = rows.parts(4 * limits.threads()).stream()
                 .map(part -> CompletableFuture.runAsync(() -> requireSingleKeys(rows.in(part)), threads))
                 .toList();
@@ -70,7 +70,7 @@ final class Sorter implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        // No interrupt, which would close the run that a thread is reading.
         threads.close();
         runs.forEach(Run::close);
     }
