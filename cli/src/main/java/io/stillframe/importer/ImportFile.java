@@ -2,11 +2,14 @@ package io.stillframe.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stillframe.protocol.Key;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** Reads a file of either format, which its first lines show. It reads only once, so a pipe will do. */
@@ -45,10 +48,17 @@ public final class ImportFile {
                 new CsvFormat(header, spaces).read(in, sorter);
             } else {
                 requireJson(start);
-                JsonLines.FORMAT.read(in, 0, sorter);
+                readJson(in, sorter, listener);
             }
             return sorter.finish(listener::onChecked);
         }
+    }
+
+    private static void readJson(InputStream in, Sorter sorter, Listener listener) throws IOException {
+        Set<String> unknown = ConcurrentHashMap.newKeySet();
+        new JsonLines.Format(unknown).read(in, 0, sorter);
+        sorter.awaitAll();
+        unknown.stream().sorted().forEach(name -> listener.onNote("The field '" + Key.of(name) + "' is left out."));
     }
 
     private static void requireJson(String start) {

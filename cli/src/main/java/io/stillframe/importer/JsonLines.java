@@ -10,11 +10,15 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads lines as {@code backup dump} prints them. */
 final class JsonLines {
-    static final TextFormat FORMAT = new TextFormat() {
+    private static final int UNKNOWN_FIELDS_MAX = 10;
+
+    /** The set, which all threads use, gets the names of some fields that are left out. */
+    record Format(Set<String> unknownFields) implements TextFormat {
         /** The start of the last line that begins with a brace, as even an indented object does. */
         @Override
         public int lastCut(byte[] text, int length) {
@@ -33,10 +37,10 @@ final class JsonLines {
         @Override
         public void parse(byte[] text, int length, long linesBefore, RowBuffer rows) throws IOException {
             try (JsonParser parser = JSON.createParser(text, 0, length)) {
-                new JsonLines(parser, linesBefore, rows).readRows();
+                new JsonLines(parser, linesBefore, rows, unknownFields).readRows();
             }
         }
-    };
+    }
 
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
@@ -49,11 +53,13 @@ final class JsonLines {
     private final JsonParser parser;
     private final long linesBefore;
     private final RowBuffer rows;
+    private final Set<String> unknownFields;
 
     /** Where the present row begins; 0 between rows. */
     private long line;
 
-    private JsonLines(JsonParser parser, long linesBefore, RowBuffer rows) {
+    private JsonLines(JsonParser parser, long linesBefore, RowBuffer rows, Set<String> unknownFields) {
+        this.unknownFields = unknownFields;
         this.parser = parser;
         this.linesBefore = linesBefore;
         this.rows = rows;
@@ -91,13 +97,21 @@ final class JsonLines {
                 case "key" -> key = once(name, key, readBase64(name));
                 case "value" -> value = once(name, value, readValue());
                 case "expires" -> expires = once(name, expires, readDeadline());
-                default -> parser.skipChildren();
+                case "ts" -> parser.skipChildren();
+                default -> skipUnknown(name);
             }
         }
         if (key == null || value == null) {
             throw BadInput.at(line, "it has no \"" + (key == null ? "key" : "value") + "\"");
         }
         rows.add(line, key, value, expires == null ? Version.NEVER : expires);
+    }
+
+    private void skipUnknown(String name) throws IOException {
+        if (!unknownFields.contains(name) && unknownFields.size() < UNKNOWN_FIELDS_MAX) {
+            unknownFields.add(name);
+        }
+        parser.skipChildren();
     }
 
     private <T> T once(String name, @Nullable T earlier, T content) {

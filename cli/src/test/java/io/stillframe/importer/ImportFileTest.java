@@ -209,10 +209,13 @@ class ImportFileTest implements ImportFile.Listener {
     @Test
     void whatIsLeftOutIsMentioned() throws IOException {
         read("title\nkey,TTL,value\na,60,1\n");
+        read(A.replace("ts", "Expires") + B);
 
         assertThat(notes)
                 .containsExactly(
-                        "The header is on line 2. What is above it is left out.", "The column 'ttl' is left out.");
+                        "The header is on line 2. What is above it is left out.",
+                        "The column 'ttl' is left out.",
+                        "The field 'Expires' is left out.");
     }
 
     @Override
