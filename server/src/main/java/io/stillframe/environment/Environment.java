@@ -14,6 +14,11 @@ public interface Environment extends ClientEnvironment, Tuning {
         return newLoop(name);
     }
 
+    /** How many range loops, and store writers, the machine's cores are worth. */
+    default int rangeLoops() {
+        return 1;
+    }
+
     /** Threads for work that may block. With one thread, tasks run in order. Callers bound what they queue. */
     Executor newWorkers(String name, int threads);
 
