@@ -7,6 +7,7 @@ import io.stillframe.meta.Roster;
 import io.stillframe.range.RangeListener;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.host.RangeHostConfig;
+import io.stillframe.range.host.RangeThreads;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.range.peer.Peers;
 import io.stillframe.rpc.Self;
@@ -19,7 +20,6 @@ import io.stillframe.wal.Wal;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** A node's open store and log, the replicas on them, and the links to their peers. */
 record Replicas(
@@ -27,7 +27,7 @@ record Replicas(
         Roster roster,
         DiskAge diskAge,
         Store store,
-        Loop rangeLoop,
+        RangeThreads threads,
         Loop copyLoop,
         Wal log,
         PeerLinks links,
@@ -40,23 +40,22 @@ record Replicas(
             NodeConfig config, NodeFiles files, Identity identity, Roster roster, Self self, RangeListener listener)
             throws IOException {
         Environment environment = config.environment();
-        Loop rangeLoop = environment.newServingLoop("ranges");
-        Executor writer = environment.newWorkers("writer", 1);
+        RangeThreads threads = RangeThreads.start(environment);
         boolean isNew = identity.replicasToCreate();
         if (!isNew && !config.disk().hasStore()) {
             throw new DamagedStoreException("its files are missing", null);
         }
-        Store store = config.disk().openStore(environment, rangeLoop);
+        Store store = config.disk().openStore(environment, threads.first());
         if (isNew && identity.isFounder()) {
             Founding founding = Objects.requireNonNull(identity.founding());
             RangeHost.found(store, founding.firstRanges(), founding.gated());
         }
-        Wal log = config.disk().openLog(environment, rangeLoop, pastOfLog(identity));
+        Wal log = config.disk().openLog(environment, threads.loop(), pastOfLog(identity));
         try {
             if (isNew) {
                 files.write(identity.withReplicasCreated());
             }
-            return start(config, identity, roster, self, listener, store, log, rangeLoop, writer);
+            return start(config, identity, roster, self, listener, store, log, threads);
         } catch (IOException | RuntimeException failure) {
             log.close();
             throw failure;
@@ -78,8 +77,7 @@ record Replicas(
             RangeListener listener,
             Store store,
             Wal log,
-            Loop rangeLoop,
-            Executor writer)
+            RangeThreads threads)
             throws IOException {
         Environment environment = config.environment();
         if (log.witnessed(identity.nodeId()) > 0) {
@@ -89,8 +87,8 @@ record Replicas(
         if (diskAge == DiskAge.OLD) {
             throw new DamagedLogException("it has lost its end, or gone back in time, since the node last ran");
         }
-        // On the range loop, so that nothing the control loop does can delay a heartbeat or an entry.
-        PeerLinks links = new PeerLinks(environment, rangeLoop, self, roster::addressOf);
+        // On a range thread, so that nothing the control loop does can delay a heartbeat or an entry.
+        PeerLinks links = new PeerLinks(environment, threads.first(), self, roster::addressOf);
         // But not those for copies, whose socket calls would take most of that loop's time. See
         // journal/copying-files.md.
         Loop copyLoop = environment.newLoop("copy-links");
@@ -101,8 +99,7 @@ record Replicas(
         RangeHost ranges = RangeHost.start(new RangeHostConfig(
                 identity.nodeId(),
                 environment,
-                rangeLoop,
-                writer,
+                threads,
                 log,
                 store,
                 peers,
@@ -111,12 +108,12 @@ record Replicas(
                 roster::isUpgraded,
                 listener));
         return new Replicas(
-                identity, roster, diskAge, store, rangeLoop, copyLoop, log, links, copyLinks, courier, ranges);
+                identity, roster, diskAge, store, threads, copyLoop, log, links, copyLinks, courier, ranges);
     }
 
     /** Takes a peer's frame, and gives the loop that its link belongs on. */
     Loop receive(byte[] frame) {
-        return ranges.receive(frame).isOfCopy() ? copyLoop : rangeLoop;
+        return ranges.receive(frame).isOfCopy() ? copyLoop : threads.first();
     }
 
     /** Waits, so not for a loop or a worker. */
@@ -125,7 +122,7 @@ record Replicas(
         links.close();
         copyLinks.close();
         courier.close();
-        Futures.await(CompletableFuture.runAsync(() -> {}, rangeLoop));
+        Futures.await(CompletableFuture.runAsync(() -> {}, threads.loop()));
         log.close();
     }
 }

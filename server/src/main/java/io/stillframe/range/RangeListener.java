@@ -1,6 +1,6 @@
 package io.stillframe.range;
 
-/** Hears of events on the range loop, and must not hold it up. */
+/** Hears of events on the range threads, on several at once, and must not hold them up. */
 public interface RangeListener {
     /** This node now leads the metadata group. */
     void onMetaLease(MetaLease lease);

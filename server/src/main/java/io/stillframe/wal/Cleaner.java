@@ -41,14 +41,18 @@ final class Cleaner {
         this.reader = reader;
     }
 
+    boolean isDue() {
+        return !busy
+                && segments.isOverBudget()
+                && commits.end() >= pausedUntilLocation
+                && commits.durableEnd() > segments.oldestEnd();
+    }
+
     void maybeDropOldest() {
-        if (busy || !segments.isOverBudget() || commits.end() < pausedUntilLocation) {
+        if (!isDue()) {
             return;
         }
         long end = segments.oldestEnd();
-        if (commits.durableEnd() <= end) {
-            return;
-        }
         busy = true;
         carriedBytes = 0;
         List<EntryReader.Address> unreleased = new ArrayList<>();

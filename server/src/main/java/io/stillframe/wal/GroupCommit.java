@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gathers records into batches, and keeps at most one batch on its way to the disk. */
+/**
+ * Gathers records into batches, and keeps at most one batch on its way to the disk. Any strand adds records, and the log's
+ * own starts and ends batches. Its lock also guards the segments.
+ */
 final class GroupCommit {
     private static final int BUFFER_BYTES_MIN = 4 << 10;
     private static final int BUFFER_BYTES_KEPT_MAX = 4 << 20;
@@ -18,6 +21,7 @@ final class GroupCommit {
     private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
 
     private final Loop loop;
+    private final Loop strand;
     private final LogThreads threads;
     private final LogSegments segments;
     private final SyncedEnd syncedEnd;
@@ -46,12 +50,14 @@ final class GroupCommit {
 
     GroupCommit(
             Loop loop,
+            Loop strand,
             LogThreads threads,
             LogSegments segments,
             SyncedEnd syncedEnd,
             Recovery.Result found,
             Listener listener) {
         this.loop = loop;
+        this.strand = strand;
         this.threads = threads;
         this.segments = segments;
         this.syncedEnd = syncedEnd;
@@ -64,18 +70,18 @@ final class GroupCommit {
     }
 
     /** Adds a change that a range made, and returns its location. */
-    long addChange(LogRecord record) {
+    synchronized long addChange(LogRecord record) {
         changes++;
         return add(record);
     }
 
-    void addEmptyChanges(long count) {
+    synchronized void addEmptyChanges(long count) {
         changes += count;
         headerWanted = true;
     }
 
     /** Adds a record of the log's own, and returns its location. */
-    long add(LogRecord record) {
+    synchronized long add(LogRecord record) {
         int bytes = record.storedBytes();
         if (pending.remaining() < bytes) {
             int capacity = Math.addExact(pending.position(), Math.max(bytes, pending.position()));
@@ -87,34 +93,38 @@ final class GroupCommit {
     }
 
     /** Has the next batch say that nothing before this location is needed. */
-    void keepFrom(long location) {
+    synchronized void keepFrom(long location) {
         keptFrom = Math.max(keptFrom, location);
         headerWanted = true;
     }
 
     void sync(Runnable whenDurable) {
+        syncOnStrand(() -> loop.dispatch(whenDurable));
+    }
+
+    synchronized void syncOnStrand(Runnable whenDurable) {
         waiting.add(whenDurable);
         if (!busy) {
             busy = true;
             // Tasks that are already queued on the loop get to share the batch.
-            loop.execute(this::startBatch);
+            strand.execute(this::startBatch);
         }
     }
 
-    void setRecordingEnd(boolean recording) {
+    synchronized void setRecordingEnd(boolean recording) {
         recordingEnd = recording;
     }
 
-    long durableChanges() {
+    synchronized long durableChanges() {
         return durableChanges;
     }
 
-    long durableEnd() {
+    synchronized long durableEnd() {
         return durableEnd;
     }
 
     /** The location after the last record added. */
-    long end() {
+    synchronized long end() {
         return hasRecords() ? pendingLocation + pending.position() : pendingLocation;
     }
 
@@ -123,17 +133,21 @@ final class GroupCommit {
     }
 
     private void startBatch() {
-        List<Runnable> callbacks = waiting;
-        waiting = new ArrayList<>();
-        listener.beforeBatch();
-        if (hasRecords()) {
-            scheduleConfirmation();
-        } else if (!headerWanted) {
-            finish(callbacks);
-            return;
+        List<Runnable> callbacks;
+        synchronized (this) {
+            callbacks = waiting;
+            waiting = new ArrayList<>();
+            listener.beforeBatch();
+            if (hasRecords()) {
+                scheduleConfirmation();
+            }
+            if (hasRecords() || headerWanted) {
+                headerWanted = false;
+                write(callbacks);
+                return;
+            }
         }
-        headerWanted = false;
-        write(callbacks);
+        finish(callbacks);
     }
 
     private void write(List<Runnable> callbacks) {
@@ -160,33 +174,39 @@ final class GroupCommit {
     }
 
     private void onWritten(ByteBuffer batch, long batchChanges, List<Runnable> callbacks) {
-        durableEnd = pendingLocation;
-        durableChanges = batchChanges;
-        idle = batch.capacity() > BUFFER_BYTES_KEPT_MAX
-                ? newBuffer()
-                : batch.clear().position(BatchHeader.BYTES);
+        synchronized (this) {
+            durableEnd = pendingLocation;
+            durableChanges = batchChanges;
+            idle = batch.capacity() > BUFFER_BYTES_KEPT_MAX
+                    ? newBuffer()
+                    : batch.clear().position(BatchHeader.BYTES);
+        }
         listener.afterBatch();
         finish(callbacks);
     }
 
     private void finish(List<Runnable> callbacks) {
         callbacks.forEach(Runnable::run);
-        busy = !waiting.isEmpty();
-        if (busy) {
-            loop.execute(this::startBatch);
+        synchronized (this) {
+            busy = !waiting.isEmpty();
+            if (busy) {
+                strand.execute(this::startBatch);
+            }
         }
     }
 
     private void scheduleConfirmation() {
         if (!confirmationScheduled) {
             confirmationScheduled = true;
-            loop.schedule(CONFIRMATION_DELAY, () -> {
-                confirmationScheduled = false;
-                confirmationDue = true;
-                headerWanted = true;
-                sync(() -> {});
-            });
+            strand.schedule(CONFIRMATION_DELAY, this::confirm);
         }
+    }
+
+    private synchronized void confirm() {
+        confirmationScheduled = false;
+        confirmationDue = true;
+        headerWanted = true;
+        syncOnStrand(() -> {});
     }
 
     private static ByteBuffer newBuffer() {

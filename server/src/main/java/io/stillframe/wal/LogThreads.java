@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 final class LogThreads {
     private final Environment environment;
     private final Loop loop;
+    private final Loop strand;
     private final LogDirectory directory;
     private final Executor writer;
     private final Executor reader;
@@ -20,25 +21,27 @@ final class LogThreads {
         Runnable run() throws IOException;
     }
 
-    LogThreads(Environment environment, Loop loop, LogDirectory directory) {
+    LogThreads(Environment environment, Loop loop, Loop strand, LogDirectory directory) {
         this.environment = environment;
         this.loop = loop;
+        this.strand = strand;
         this.directory = directory;
         writer = environment.newWorkers("wal-write", 1);
         reader = environment.newWorkers("wal-read", 1);
         filer = environment.newWorkers("wal-files", 1);
     }
 
+    /** What follows runs on the log's strand. */
     void write(Task task) {
-        submit(writer, task);
+        submit(writer, task, strand);
     }
 
     void read(Task task) {
-        submit(reader, task);
+        submit(reader, task, loop);
     }
 
     void manageFiles(Task task) {
-        submit(filer, task);
+        submit(filer, task, loop);
     }
 
     void close() {
@@ -46,16 +49,16 @@ final class LogThreads {
         directory.close();
     }
 
-    private void submit(Executor thread, Task task) {
+    private void submit(Executor thread, Task task, Loop next) {
         if (!stopped) {
-            thread.execute(() -> run(task));
+            thread.execute(() -> run(task, next));
         }
     }
 
-    private void run(Task task) {
+    private void run(Task task, Loop next) {
         try {
             if (!stopped) {
-                loop.execute(task.run());
+                next.execute(task.run());
             }
         } catch (DamagedLogException e) {
             fail(e);

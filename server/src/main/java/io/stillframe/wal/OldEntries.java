@@ -43,6 +43,12 @@ final class OldEntries {
     }
 
     List<Entry> select(RangeLog log, long from, long to, int selectedBytesMax, Runnable whenLoaded) {
+        synchronized (commits) {
+            return selectOrLoad(log, from, to, selectedBytesMax, whenLoaded);
+        }
+    }
+
+    private List<Entry> selectOrLoad(RangeLog log, long from, long to, int selectedBytesMax, Runnable whenLoaded) {
         // Every range that is behind asks again at each tick, so that must not cost a search of the runs.
         Wanted asked = new Wanted(log, from);
         Set<Runnable> waiting = wanted.get(asked);

@@ -3,6 +3,7 @@ package io.stillframe.wal;
 import io.stillframe.raft.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The last entries of one range's log, kept until they are applied and sent, or memory runs short. */
 final class RecentEntries {
@@ -14,10 +15,10 @@ final class RecentEntries {
 
     /** The memory that all ranges' recent entries take. */
     static final class Usage {
-        private long bytes;
+        private final LongAdder bytes = new LongAdder();
 
         long bytes() {
-            return bytes;
+            return bytes.sum();
         }
     }
 
@@ -52,7 +53,7 @@ final class RecentEntries {
 
     void add(Entry entry) {
         entries.add(entry);
-        usage.bytes += memoryBytes(entry);
+        usage.bytes.add(memoryBytes(entry));
     }
 
     void dropFrom(long index) {
@@ -75,9 +76,11 @@ final class RecentEntries {
         if (from == to) {
             return;
         }
+        long freed = 0;
         for (int i = from; i < to; i++) {
-            usage.bytes -= memoryBytes(entries.get(i));
+            freed += memoryBytes(entries.get(i));
         }
+        usage.bytes.add(-freed);
         entries.subList(from, to).clear();
         if (to - from > IDLE_SLOTS_MAX) {
             entries.trimToSize();

@@ -32,6 +32,7 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private final RecentEntries.Usage cacheUsage = new RecentEntries.Usage();
     private final long cacheBytesMax;
     private final long firstLocation;
+    private final Loop loop;
     private final LogThreads threads;
     private final GroupCommit commits;
     private final OldEntries oldEntries;
@@ -56,9 +57,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         skippedBefore = replay.damagedBefore();
         cacheBytesMax = options.cacheBytes();
         firstLocation = found.segments().getFirst().start();
-        threads = new LogThreads(environment, loop, directory);
+        this.loop = loop;
+        Loop strand = loop.newStrand();
+        threads = new LogThreads(environment, loop, strand, directory);
         LogSegments segments = new LogSegments(found.segments(), files, threads, options);
-        commits = new GroupCommit(loop, threads, segments, syncedEnd, found, this);
+        commits = new GroupCommit(loop, strand, threads, segments, syncedEnd, found, this);
         EntryReader reader = new EntryReader(threads, segments, Math.clamp(cacheBytesMax / 16, 1, READ_BYTES_MAX));
         oldEntries = new OldEntries(reader, commits, cacheBytesMax / 4);
         cleaner = new Cleaner(logs, witnesses, note, segments, commits, reader);
@@ -94,6 +97,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     @Override
     public void sync(Runnable whenDurable) {
         commits.sync(whenDurable);
+    }
+
+    @Override
+    public void syncOnStrand(Runnable whenDurable) {
+        commits.syncOnStrand(whenDurable);
     }
 
     @Override
@@ -141,22 +149,30 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
 
     @Override
     public long witnessed(int node) {
-        return witnesses.get(node);
+        synchronized (commits) {
+            return witnesses.get(node);
+        }
     }
 
     @Override
     public byte[] note() {
-        return note.content();
+        synchronized (commits) {
+            return note.content();
+        }
     }
 
     @Override
     public void saveNote(byte[] content) {
-        note.save(content, commits);
+        synchronized (commits) {
+            note.save(content, commits);
+        }
     }
 
     @Override
     public void witness(int node, long position) {
-        witnesses.note(node, position);
+        synchronized (commits) {
+            witnesses.note(node, position);
+        }
     }
 
     @Override
@@ -181,6 +197,13 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
 
     @Override
     public void afterBatch() {
+        if (cacheUsage.bytes() > cacheBytesMax || cleaner.isDue()) {
+            loop.dispatch(this::makeRoom);
+        }
+    }
+
+    /** It changes the logs of all ranges. */
+    private void makeRoom() {
         while (cacheUsage.bytes() > cacheBytesMax) {
             logs.values().forEach(RangeLog::evictOlderHalf);
         }

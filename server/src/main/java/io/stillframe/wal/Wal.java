@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A node's write-ahead log. Only the range loop calls it, and callbacks run there. No method blocks. */
+/**
+ * A node's write-ahead log. Its loop calls it, and callbacks run there. That loop's strands may also use the logs of their
+ * own ranges, sync, and use the positions and notes. No method blocks.
+ */
 public interface Wal extends AutoCloseable {
     /** What may have been done in a log's directory before. */
     enum Past {
@@ -58,6 +61,9 @@ public interface Wal extends AutoCloseable {
      * in order. Changes are written only when someone asks, and those made during one fsync share the next.
      */
     void sync(Runnable whenDurable);
+
+    /** The same, but the callback runs on the log's own strand, and so holds up no other. */
+    void syncOnStrand(Runnable whenDurable);
 
     /**
      * Records that the entries released so far are not needed, and keeps them. Damage to them, or to anything else

@@ -11,8 +11,9 @@
  *   <li>What is still needed in a segment is written again before that segment is dropped, so no range pins a file.
  * </ul>
  *
- * <p>The range loop owns all state, and no method blocks it. Three worker threads write batches, read old entries and
- * prepare files.
+ * <p>A range's log belongs to that range's strand of the node's loop, and the end of the stream has a lock. Cleaning and
+ * checkpoints touch all ranges, so they run on the loop itself. No method blocks. Three worker threads write batches, read
+ * old entries and prepare files.
  */
 @NullMarked
 package io.stillframe.wal;

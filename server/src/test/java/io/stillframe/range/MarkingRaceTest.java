@@ -3,8 +3,6 @@ package io.stillframe.range;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.environment.Environment;
-import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
@@ -14,14 +12,6 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.host.RangeHost;
-import io.stillframe.range.host.RangeHostConfig;
-import io.stillframe.runtime.Loop;
-import io.stillframe.storage.Store;
-import io.stillframe.storage.Stores;
-import io.stillframe.wal.LogDirectory;
-import io.stillframe.wal.Wal;
-import io.stillframe.wal.WalOptions;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,47 +42,28 @@ class MarkingRaceTest {
     private record Seen(long askedAt, long timestamp) {}
 
     private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
-    private final NettyEnvironment machine = new NettyEnvironment(1, null, failures::add);
-    private final Loop loop = machine.newLoop("range");
-    private Store store;
-    private Wal wal;
+    private ThreadedNode node;
     private RangeHost ranges;
     private volatile boolean racing;
 
     @BeforeEach
     void start(@TempDir Path folder) throws Exception {
-        Environment dozing = (Environment) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Environment.class}, (_, method, arguments) -> {
-                    Object result = method.invoke(machine, arguments);
-                    if (racing && method.getName().equals("steadyNanos") && loop.inLoop()) {
-                        LockSupport.parkNanos(DOZE_NANOS);
-                    }
-                    return result;
-                });
-        store = Stores.open(folder.resolve("store"), 64 << 20, machine, loop);
-        RangeHost.found(store, List.of(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), false)), false);
-        wal = Wal.open(machine, loop, LogDirectory.at(folder.resolve("log")), WalOptions.DEFAULT);
-        ranges = RangeHost.start(new RangeHostConfig(
-                1,
-                dozing,
-                loop,
-                machine.newWorkers("writer", 1),
-                wal,
-                store,
-                (_, _, _) -> {},
-                new TestCourier(loop, _ -> new CompletableFuture<>()),
-                false,
-                () -> true,
-                new Unheard()));
+        ThreadedNode.Tampering dozing = (method, _, result) -> {
+            if (racing
+                    && method.equals("steadyNanos")
+                    && Thread.currentThread().getName().startsWith("ranges")) {
+                LockSupport.parkNanos(DOZE_NANOS);
+            }
+            return result;
+        };
+        RangeDescriptor only = new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), false);
+        node = new ThreadedNode(1, folder, only, (_, _, _) -> {}, dozing, failures::add);
+        ranges = node.ranges;
     }
 
     @AfterEach
     void stop() {
-        ranges.close();
-        CompletableFuture.runAsync(() -> {}, loop).join();
-        wal.close();
-        store.close();
-        machine.close();
+        node.close();
     }
 
     @Test
@@ -163,22 +134,5 @@ class MarkingRaceTest {
         CompletableFuture<Response> reply = new CompletableFuture<>();
         ranges.serve(request, reply::complete);
         return reply.orTimeout(30, SECONDS).join();
-    }
-
-    private static final class Unheard implements RangeListener {
-        @Override
-        public void onMetaLease(MetaLease lease) {}
-
-        @Override
-        public void onRangeChanged(long rangeId) {}
-
-        @Override
-        public void onVouchedFor() {}
-
-        @Override
-        public void onLogDurable(long position) {}
-
-        @Override
-        public void onStaleDisk(String evidence) {}
     }
 }

@@ -35,7 +35,7 @@ import java.util.function.Predicate;
 final class TestCluster {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    final Simulator simulator = new Simulator(1);
+    final Simulator simulator = new Simulator(1).withSeveralRangeLoops();
 
     private final List<TestNode> nodes = new ArrayList<>();
     private final Set<Integer> cutOff = new HashSet<>();

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.host.RangeHostConfig;
+import io.stillframe.range.host.RangeThreads;
 import io.stillframe.range.peer.Peers;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimFolder;
@@ -18,6 +19,7 @@ import io.stillframe.wal.WalOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,7 +56,8 @@ final class TestNode implements RangeListener {
 
     void start(List<RangeDescriptor> founding, boolean diskInDoubt) {
         process = machine.start();
-        Loop loop = process.newLoop("range");
+        RangeThreads threads = RangeThreads.start(process);
+        Loop loop = threads.loop();
         writer = process.newWorkers("writer", 1);
         store = storeWrapper.apply(storeDisk.open(process, loop));
         if (!founding.isEmpty()) {
@@ -65,8 +68,11 @@ final class TestNode implements RangeListener {
             ranges = RangeHost.start(new RangeHostConfig(
                     id,
                     process,
-                    loop,
-                    this::write,
+                    new RangeThreads(
+                            threads.first(),
+                            loop,
+                            this::write,
+                            Collections.<Executor>nCopies(process.rangeLoops(), this::write)),
                     wal,
                     store,
                     peers,

@@ -20,7 +20,7 @@ class WriteTraceTest {
     private final TestCluster cluster = new TestCluster();
 
     @ParameterizedTest
-    @CsvSource({"range, QUEUE", "wal-write, FSYNC", "writer, APPLY"})
+    @CsvSource({"ranges, QUEUE", "wal-write, FSYNC", "writer, APPLY"})
     void aStallOfAllNodesIsChargedToItsStage(String thread, Stage stage) {
         cluster.put("k", "warm");
         List.of(1, 2, 3).forEach(id -> cluster.node(id).process.stall(thread, STALL_NANOS));

@@ -4,6 +4,7 @@ import io.stillframe.environment.Environment;
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.ServerNetwork;
+import io.stillframe.environment.Strands;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,9 +17,11 @@ import java.util.random.RandomGenerator;
 
 /** One run of a program on a machine. Once it has ended, none of its tasks or timers run. */
 public final class SimProcess implements Environment {
+
     private final Simulator simulator;
     private final SimMachine machine;
     private final long clockOriginNanos;
+    private final int rangeLoops;
     private final List<Consumer<Boolean>> whenEnded = new ArrayList<>();
     private final Map<String, Long> stalledUntilNanos = new LinkedHashMap<>();
     private ServerNetwork network;
@@ -35,6 +38,7 @@ public final class SimProcess implements Environment {
         // As with System.nanoTime, the origin may be anywhere, so code that treats 0 as "never" is caught.
         clockOriginNanos = machine.clockOrigin(simulator.random().nextLong(-1L << 56, 1L << 56));
         network = simulator.network().attach(this);
+        rangeLoops = simulator.chooseRangeLoops();
     }
 
     @Override
@@ -54,8 +58,14 @@ public final class SimProcess implements Environment {
     }
 
     @Override
+    public int rangeLoops() {
+        return rangeLoops;
+    }
+
+    /** Tasks take no time here, so the threads of strands would otherwise seldom run side by side. */
+    @Override
     public long valueOf(Knob knob) {
-        return simulator.tuning().valueOf(knob);
+        return knob == Strands.WORK_ALONE ? 0 : simulator.tuning().valueOf(knob);
     }
 
     @Override

@@ -23,6 +23,7 @@ public final class Simulator {
     private final SplittableRandom random;
     private final SimNetwork network;
     private Tuning tuning = Tuning.USUAL;
+    private int rangeLoopsMax = 1;
     private double threadPauseRate = 0.01;
     private long nowNanos;
     private long scheduled;
@@ -44,7 +45,17 @@ public final class Simulator {
     static Simulator withKnobs(long seed) {
         Simulator simulator = new Simulator(seed);
         simulator.tuning = new Knobs(simulator, seed);
-        return simulator;
+        return simulator.withSeveralRangeLoops();
+    }
+
+    /** Has each start of a node choose how many range loops it runs, as a move to another machine would. */
+    public Simulator withSeveralRangeLoops() {
+        rangeLoopsMax = 4;
+        return this;
+    }
+
+    int chooseRangeLoops() {
+        return rangeLoopsMax == 1 ? 1 : 1 + random.nextInt(rangeLoopsMax);
     }
 
     public Tuning tuning() {

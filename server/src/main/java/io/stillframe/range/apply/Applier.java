@@ -5,6 +5,7 @@ import io.stillframe.environment.Knob;
 import io.stillframe.raft.Entry;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.RangeLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaQueue;
 import io.stillframe.range.replica.ReplicaScheduler;
@@ -23,15 +24,15 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands committed entries to the store's writer in bounded batches, taking the ranges in turn. A range whose next write
+ * Hands one loop's committed entries to its store writer in bounded batches, taking the ranges in turn. A range whose next write
  * needs the disk is parked until {@link ColdKeys} has read for it.
  *
  * <p>An entry that changes the range, or needs more than the store, goes in a task of its own: a merge needs the right
- * half idle, a parcel its file, and a very large write a thread. Only that range waits for it. See
+ * half idle, a parcel its file, and a very large write a thread. Only that range waits for it.
+ * Such a task is made on the node's loop, and applied while no other writer runs. See
  * {@code journal/cold-conditional-writes.md}.
  */
 public final class Applier {
@@ -61,8 +62,10 @@ public final class Applier {
         final List<ApplyTask> tasks = new ArrayList<>();
         final List<ColdKeys.Resumption> resumed = new ArrayList<>(0);
         long bytes;
+        boolean concernsNode;
 
         void add(Replica replica, ApplyTask task) {
+            concernsNode |= goesAlone(task.entries().getFirst());
             replica.onDispatched(task.entries().getLast().index());
             bytes += bytesOf(task.entries())
                     + (long) ENTRY_OVERHEAD_BYTES * task.entries().size();
@@ -71,33 +74,33 @@ public final class Applier {
         }
     }
 
+    /** How long its writer has been at work without finishing anything. */
+    public final Stopwatch writerBusy;
+
     private final LocalNode node;
     private final ReplicaTable replicas;
     private final Store store;
     private final StoreWriter writer;
+    private final RangeLoop loop;
     private final ReplicaScheduler scheduler;
-    private final Stopwatch writerBusy;
     private final ApplyMeter meter;
     private final Parcels parcels;
     private final Listener listener;
     private final ReplicaQueue ready = new ReplicaQueue(ReplicaQueue.Purpose.APPLY);
     private final Stopwatch backlog;
-    private final Executor largeWrites;
+    private final LargeWrites largeWrites;
     private final ColdKeys coldKeys;
     private final DamageWatch damage;
     private final Deque<ColdKeys.Resumption> resumable = new ArrayDeque<>();
     private int batchesInFlight;
-
-    /** A write of very many keys takes many times its size in memory, so a node works on one at a time. */
-    private boolean largeWriteUnderWay;
 
     public Applier(
             LocalNode node,
             ReplicaTable replicas,
             Store store,
             StoreWriter writer,
-            ReplicaScheduler scheduler,
-            Stopwatch writerBusy,
+            RangeLoop loop,
+            LargeWrites largeWrites,
             ApplyMeter meter,
             ColdKeys coldKeys,
             DamageWatch damage,
@@ -107,15 +110,16 @@ public final class Applier {
         this.replicas = replicas;
         this.store = store;
         this.writer = writer;
-        this.scheduler = scheduler;
-        this.writerBusy = writerBusy;
+        this.loop = loop;
+        this.scheduler = loop.scheduler();
+        this.writerBusy = new Stopwatch(node.loop());
         this.meter = meter;
         this.parcels = parcels;
         this.listener = listener;
         this.backlog = new Stopwatch(node.loop());
         this.coldKeys = coldKeys;
         this.damage = damage;
-        this.largeWrites = node.environment().newWorkers("large-write", 1);
+        this.largeWrites = largeWrites;
     }
 
     public void enqueue(Replica replica) {
@@ -161,10 +165,24 @@ public final class Applier {
         }
     }
 
+    /** It waits for no place among the batches, since a busy loop would always have taken that first. */
+    private void dispatchAlone(Replica replica) {
+        ApplyTask task = scheduler.isStopped() ? null : nextTask(replica);
+        if (task != null) {
+            Batch alone = new Batch();
+            alone.add(replica, task);
+            handToWriter(alone);
+        }
+    }
+
     private void handToWriter(Batch batch) {
         batchesInFlight++;
         writerBusy.start();
-        writer.call(stored -> stored.apply(batch.tasks), results -> onApplied(batch, results));
+        if (batch.concernsNode) {
+            writer.call(stored -> stored.apply(batch.tasks), results -> onApplied(batch, results));
+        } else {
+            writer.apply(loop, batch.tasks, results -> onApplied(batch, results));
+        }
         batch.replicas.forEach(this::enqueue);
     }
 
@@ -181,6 +199,10 @@ public final class Applier {
         List<Entry> entries = replica.log.entries(
                 from, replica.raft.commit(), (int) node.valueOf(RANGE_BYTES), () -> enqueue(replica));
         if (entries.isEmpty()) {
+            return null;
+        }
+        if (goesAlone(entries.getFirst()) && !node.loop().inLoop()) {
+            node.loop().execute(() -> dispatchAlone(replica));
             return null;
         }
         Entry first = entries.getFirst();
@@ -206,20 +228,19 @@ public final class Applier {
 
     /** Only its own range waits while the write is worked out. */
     private void applyLargeWrite(Replica replica, Entry entry) {
-        if (replica.isApplying() || largeWriteUnderWay) {
+        if (replica.isApplying() || largeWrites.isBusy()) {
             scheduler.retrySoon(() -> enqueue(replica));
             return;
         }
-        largeWriteUnderWay = true;
         replica.hold();
         replica.onDispatched(entry.index());
-        largeWrites.execute(() -> {
+        largeWrites.begin(() -> {
             try {
                 LargeWrite large = LargeWrite.evaluate(entry, store);
                 node.loop().execute(() -> onEvaluated(replica, entry, large));
             } catch (DamagedStoreException found) {
                 node.loop().execute(() -> {
-                    largeWriteUnderWay = false;
+                    largeWrites.end();
                     stall(replica, found);
                 });
             }
@@ -269,7 +290,9 @@ public final class Applier {
 
     private void onApplied(Batch batch, List<Applied> results) {
         writerBusy.restartIf(--batchesInFlight > 0);
-        largeWriteUnderWay &= !LargeWrite.isIn(batch.tasks.getFirst().entries().getFirst());
+        if (LargeWrite.isIn(batch.tasks.getFirst().entries().getFirst())) {
+            largeWrites.end();
+        }
         batch.resumed.forEach(coldKeys::release);
         if (scheduler.isStopped()) {
             return;

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 
-/** Measures the node's {@link ApplyDelays}, on the range loop. */
+/** Measures the node's {@link ApplyDelays}. Range loops record, and the node's loop ends the windows. */
 public final class ApplyMeter {
     public static final Duration WINDOW = Duration.ofSeconds(1);
 
@@ -45,7 +45,7 @@ public final class ApplyMeter {
         return micros.getTotalCount() < SAMPLES_MIN ? 0 : micros.getValueAtPercentile(99);
     }
 
-    void onApplied(long timestamp, boolean leading) {
+    synchronized void onApplied(long timestamp, boolean leading) {
         long micros = TimeUnit.NANOSECONDS.toMicros(clusterTime.getAsLong() - timestamp);
         (leading ? leadingMicros : followingMicros).recordValue(Math.max(1, micros));
     }

@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Reads from the disk what conditional writes need, so that the store's one writer never has to.
+ * Reads from the disk what conditional writes need, so that a store writer never has to.
  *
  * <p>The writer stops a range at the first write whose keys are not in memory, and names the keys that it and the writes
  * behind it lack. That range then applies nothing until they have been read here, side by side. Since nothing else
@@ -47,7 +47,7 @@ public final class ColdKeys {
     private final Executor evaluators;
 
     /** Those whose last fetch found no room. They read one key at a time, so that little is read in vain. */
-    private final Set<Replica> cramped = Collections.newSetFromMap(new WeakHashMap<>());
+    private final Set<Replica> cramped = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
     /** A task with which a parked replica can go on, and the memory that it holds until it has been applied. */
     record Resumption(Replica replica, ApplyTask task, long heldBytes) {}
@@ -59,7 +59,7 @@ public final class ColdKeys {
         this.evaluators = node.environment().newWorkers("read", EVALUATORS);
     }
 
-    /** Answers on the range loop, with a task that has at least the first of the entries, unless that one needs a damaged key. */
+    /** Answers on the replica's loop, with a task that has at least the first of the entries, unless that one needs a damaged key. */
     void fetch(
             Replica replica,
             List<Entry> waiting,
@@ -137,7 +137,7 @@ public final class ColdKeys {
 
         private void resume(ApplyTask task) {
             Resumption resumption = new Resumption(replica, task, heldBytes.get());
-            node.loop().execute(() -> {
+            replica.loop.strand().execute(() -> {
                 if (givenUp) {
                     cramped.add(replica);
                 } else {

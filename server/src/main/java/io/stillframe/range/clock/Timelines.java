@@ -160,8 +160,8 @@ public final class Timelines {
         publish();
     }
 
-    /** Takes note of the newest timestamp in a range's log. */
-    public void noteLogged(long timestamp) {
+    /** Takes note of the newest timestamp in a range's log. Any range loop may call this. */
+    public synchronized void noteLogged(long timestamp) {
         newestLogged = Math.max(newestLogged, timestamp);
     }
 

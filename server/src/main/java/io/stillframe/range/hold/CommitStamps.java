@@ -22,8 +22,8 @@ public final class CommitStamps {
         return coordinator;
     }
 
-    /** For the range loop. The next commit timestamp, no lower than the given one. */
-    public long next(long least) {
+    /** For any range loop. The next commit timestamp, no lower than the given one. */
+    public synchronized long next(long least) {
         long from = Math.max(least, last + 1);
         last = from + ((coordinator - from) & ENDING);
         return last;

@@ -17,6 +17,8 @@ import io.stillframe.range.peer.PeerMessage.ForRaft;
 import io.stillframe.range.peer.PeerMessage.ForRange;
 import io.stillframe.range.peer.TimeExchange;
 import io.stillframe.range.replica.Messenger;
+import io.stillframe.range.replica.PerLoop;
+import io.stillframe.range.replica.RangeLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaServices;
@@ -26,13 +28,17 @@ import io.stillframe.range.reshape.Lifecycle;
 import io.stillframe.range.reshape.Merges;
 import io.stillframe.range.reshape.Tombstones;
 import io.stillframe.range.state.Tombstone;
+import io.stillframe.runtime.Loop;
 import io.stillframe.wal.Wal;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Takes each message from a peer to whatever deals with it. */
 final class Inbox {
     private static final long LOG_BACKLOG_BYTES_MAX = 64 << 20;
 
+    private final Loop nodesLoop;
+    private final PerLoop<RangeLoop> loops;
     private final ReplicaTable replicas;
     private final Wal wal;
     private final ReplicaScheduler scheduler;
@@ -42,7 +48,7 @@ final class Inbox {
     private final TimeExchange timeExchange;
     private final LogRoom room;
     private final Starvation starvation;
-    private final Applier applier;
+    private final PerLoop<Applier> appliers;
     private final Tombstones tombstones;
     private final Merges merges;
     private final AbsentRanges absentRanges;
@@ -57,7 +63,7 @@ final class Inbox {
             TimeExchange timeExchange,
             LogRoom room,
             Starvation starvation,
-            Applier applier,
+            PerLoop<Applier> appliers,
             Tombstones tombstones,
             Merges merges,
             AbsentRanges absentRanges,
@@ -65,6 +71,8 @@ final class Inbox {
             Lifecycle lifecycle,
             CopyReceiver copyReceiver,
             Comparisons comparisons) {
+        this.nodesLoop = services.node().loop();
+        this.loops = services.loops();
         this.replicas = replicas;
         this.wal = services.shared().wal();
         this.scheduler = services.scheduler();
@@ -74,7 +82,7 @@ final class Inbox {
         this.timeExchange = timeExchange;
         this.room = room;
         this.starvation = starvation;
-        this.applier = applier;
+        this.appliers = appliers;
         this.tombstones = tombstones;
         this.merges = merges;
         this.absentRanges = absentRanges;
@@ -84,14 +92,56 @@ final class Inbox {
         this.comparisons = comparisons;
     }
 
-    void onFrame(PeerFrame frame) {
+    /** Any thread. A frame that only replicates is divided among the range loops, as its sender might have divided it. */
+    void deliver(PeerFrame frame) {
+        if (loops.all().size() == 1
+                || !frame.messages().stream().allMatch(Inbox::replicates)
+                || frame.messages().isEmpty()) {
+            nodesLoop.execute(() -> onFrame(frame));
+            return;
+        }
+        PerLoop<List<PeerMessage>> shares = loops.map(_ -> new ArrayList<>());
+        frame.messages()
+                .forEach(message -> shares.of(((ForRange) message).rangeId()).add(message));
+        for (RangeLoop loop : loops.all()) {
+            List<PeerMessage> share = shares.all().get(loop.number());
+            if (!share.isEmpty()) {
+                loop.strand().execute(() -> onShare(frame.with(share)));
+            }
+        }
+    }
+
+    private static boolean replicates(PeerMessage message) {
+        return message instanceof ForRaft(long _, RaftMessage sent)
+                && (sent instanceof RaftMessage.Append || sent instanceof RaftMessage.AppendReply);
+    }
+
+    private void onShare(PeerFrame share) {
+        if (liveness.isRoutine(share) && share.messages().stream().allMatch(this::isForMember)) {
+            onFrame(share);
+        } else {
+            nodesLoop.execute(() -> onFrame(share));
+        }
+    }
+
+    private boolean isForMember(PeerMessage message) {
+        Replica replica = replicas.get(((ForRange) message).rangeId());
+        return replica != null && replica.probation.isOver();
+    }
+
+    /** Takes in what the frame says of its sender, and returns whether its messages about ranges may be acted on. */
+    private synchronized boolean admit(PeerFrame frame) {
+        liveness.onFrame(frame);
+        return seeksDealings(frame)
+                && !liveness.isOutrun(frame)
+                && vouching.dealsWith(frame.from(), frame.incarnation());
+    }
+
+    private void onFrame(PeerFrame frame) {
         if (scheduler.isStopped()) {
             return;
         }
-        liveness.onFrame(frame);
-        boolean dealsWithSender = seeksDealings(frame)
-                && !liveness.isOutrun(frame)
-                && vouching.dealsWith(frame.from(), frame.incarnation());
+        boolean dealsWithSender = admit(frame);
         for (PeerMessage message : frame.messages()) {
             switch (message) {
                 case PeerMessage.Heartbeat heartbeat -> liveness.onHeartbeat(frame, heartbeat);
@@ -159,8 +209,8 @@ final class Inbox {
         if (!replica.probation.review()) {
             answerOnProbation(from, replica, message);
         } else if (lacksRoomFor(replica, message)) {
-            starvation.onTurnedAway(replica);
-        } else if (!mustShed(message)) {
+            nodesLoop.dispatch(() -> starvation.onTurnedAway(replica));
+        } else if (!mustShed(replica, message)) {
             replica.raft.receive(from, message);
         }
     }
@@ -193,10 +243,11 @@ final class Inbox {
     }
 
     /** A follower whose disk cannot keep up drops entries. The leader sends them again later. */
-    private boolean mustShed(RaftMessage message) {
+    private boolean mustShed(Replica replica, RaftMessage message) {
         return message instanceof RaftMessage.Append append
                 && !append.entries().isEmpty()
-                && (wal.pendingBytes() > LOG_BACKLOG_BYTES_MAX || applier.hasFallenBehind());
+                && (wal.pendingBytes() > LOG_BACKLOG_BYTES_MAX
+                        || appliers.of(replica).hasFallenBehind());
     }
 
     /** The metadata group always gets through, since it decides what may be collected. */

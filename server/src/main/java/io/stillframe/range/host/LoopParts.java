@@ -13,6 +13,7 @@ import io.stillframe.range.apply.Baselines;
 import io.stillframe.range.apply.ColdKeys;
 import io.stillframe.range.apply.ExpiryHorizon;
 import io.stillframe.range.apply.Flusher;
+import io.stillframe.range.apply.LargeWrites;
 import io.stillframe.range.apply.LogHolds;
 import io.stillframe.range.apply.Parcels;
 import io.stillframe.range.apply.StoreWriter;
@@ -25,15 +26,17 @@ import io.stillframe.range.copy.Mending;
 import io.stillframe.range.copy.Starvation;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.replica.FlushPace;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.MarkTable;
 import io.stillframe.range.replica.Messenger;
 import io.stillframe.range.replica.NodeHealth;
+import io.stillframe.range.replica.PerLoop;
+import io.stillframe.range.replica.RangeLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
-import io.stillframe.range.replica.Stopwatch;
 import io.stillframe.range.reshape.AbsentRanges;
 import io.stillframe.range.reshape.EarlyProbes;
 import io.stillframe.range.reshape.LeaseShedder;
@@ -53,22 +56,24 @@ import io.stillframe.range.state.RangeStore;
 import io.stillframe.range.txn.Transactions;
 import io.stillframe.runtime.Loop;
 import io.stillframe.wal.Wal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** Makes the parts of one range loop, from the bottom up, and gives each the others that it needs. */
+/** Makes the parts that run a node's replicas, from the bottom up, and gives each the others that it needs. */
 final class LoopParts implements Replica.Events {
     final LocalNode node;
-    final ReplicaTable replicas = new ReplicaTable();
+    final ReplicaTable replicas;
     final ReplicaServices services;
     final Baselines baselines;
     final Flusher flusher;
     final ExpiryHorizon expiryHorizon;
     final Parcels parcels;
     final ApplyMeter applyMeter;
-    final Applier applier;
+    final PerLoop<Applier> appliers;
     final Lifecycle lifecycle;
     final LeaseShedder leaseShedder;
     final Comparisons comparisons;
@@ -87,24 +92,28 @@ final class LoopParts implements Replica.Events {
 
     LoopParts(RangeHostConfig config, NodeParts shared, RandomGenerator random, RangeStore stored) {
         Environment environment = config.environment();
-        Loop loop = config.loop();
+        Loop loop = config.threads().loop();
         Wal wal = config.wal();
         int self = config.nodeId();
         node = new LocalNode(
                 self, environment, loop, random, config.listener(), () -> stored.logForm(config.isUpgraded()));
         this.shared = shared;
+        replicas = shared.replicas;
         Liveness liveness = shared.services.liveness();
         NodeHealth health = shared.services.health();
         ClusterClock clock = shared.services.clock();
 
-        ReplicaScheduler scheduler = new ReplicaScheduler(loop, wal, shared.outbox, node.listener()::onLogDurable);
-        Messenger messenger =
-                new Messenger(node, shared.outbox, scheduler, shared.services.vouching(), this::receiveFromSelf);
-        services = new ReplicaServices(node, shared.services, scheduler, messenger, new MarkTable());
-        Stopwatch writerBusy = new Stopwatch(loop);
-        health.watch(node, replicas, scheduler, writerBusy);
+        FlushPace pace = new FlushPace(loop);
+        Function<Loop, ReplicaScheduler> newScheduler =
+                on -> new ReplicaScheduler(on, wal, pace, node.listener()::onLogDurable);
+        ReplicaScheduler scheduler = newScheduler.apply(loop);
+        health.watchLog(scheduler);
+        PerLoop<RangeLoop> loops = newLoops(config, newScheduler);
+        Messenger messenger = new Messenger(node, shared.outbox, shared.services.vouching(), this::receiveFromSelf);
+        services = new ReplicaServices(node, shared.services, scheduler, messenger, loops);
 
-        StoreWriter writer = new StoreWriter(node, config.writer(), stored);
+        StoreWriter writer = new StoreWriter(
+                node, config.threads().writer(), config.threads().writers(), stored);
         baselines = new Baselines(node, shared.store, wal, writer, shared.room);
         LogHolds logHolds = new LogHolds(node, liveness, shared.room, baselines);
         flusher = new Flusher(node, replicas, shared.store, wal, scheduler, shared.room, logHolds);
@@ -117,18 +126,25 @@ final class LoopParts implements Replica.Events {
         lifecycle = new Lifecycle(services, this, replicas, writer, merges, tombstones, earlyProbes);
         ColdKeys coldKeys = new ColdKeys(node, shared.store);
         applyMeter = new ApplyMeter(clock::now);
-        applier = new Applier(
+        LargeWrites largeWrites = new LargeWrites(environment);
+        appliers = loops.map(own -> new Applier(
                 node,
                 replicas,
                 shared.store,
                 writer,
-                scheduler,
-                writerBusy,
+                own,
+                largeWrites,
                 applyMeter,
                 coldKeys,
                 shared.damage,
                 parcels,
-                lifecycle);
+                lifecycle));
+        for (RangeLoop own : loops.all()) {
+            Applier applier = appliers.all().get(own.number());
+            own.scheduler().onEachRound(applier::dispatch);
+            health.watchLog(own.scheduler());
+            health.watchWriter(applier.writerBusy);
+        }
         leaseShedder = new LeaseShedder(node, replicas, liveness, health);
 
         comparisons = new Comparisons(services, new Quarantine(services, writer, flusher, shared.damage, leaseShedder));
@@ -171,7 +187,7 @@ final class LoopParts implements Replica.Events {
                 shared.timeExchange,
                 shared.room,
                 starvation,
-                applier,
+                appliers,
                 tombstones,
                 merges,
                 absent,
@@ -188,6 +204,20 @@ final class LoopParts implements Replica.Events {
         timelines = new LocalTimelines(node, replicas, clock, shared.services.timelines(), shared.timeExchange);
     }
 
+    private static PerLoop<RangeLoop> newLoops(RangeHostConfig config, Function<Loop, ReplicaScheduler> newScheduler) {
+        List<RangeLoop> loops = new ArrayList<>();
+        while (loops.size() < config.threads().writers().size()) {
+            Loop strand = config.threads().loop().newStrand();
+            loops.add(new RangeLoop(
+                    loops.size(),
+                    strand,
+                    newScheduler.apply(strand),
+                    new MarkTable(),
+                    config.environment().newRandom()));
+        }
+        return new PerLoop<>(List.copyOf(loops));
+    }
+
     SealedData newSealedData(Consumer<Span> onRead) {
         return new SealedReplicas(node, replicas, shared.store, services.messenger(), shared.damage, onRead);
     }
@@ -199,7 +229,7 @@ final class LoopParts implements Replica.Events {
 
     @Override
     public void onCommit(Replica replica) {
-        applier.enqueue(replica);
+        appliers.of(replica).enqueue(replica);
     }
 
     @Override
@@ -212,7 +242,7 @@ final class LoopParts implements Replica.Events {
     }
 
     @Override
-    public void startCopy(Replica replica, int member) {
+    public synchronized void startCopy(Replica replica, int member) {
         copySender.enqueue(replica, member);
         node.listener().onRangeChanged(replica.id);
     }
@@ -226,7 +256,7 @@ final class LoopParts implements Replica.Events {
     }
 
     @Override
-    public void onApplied(Replica replica, Applied result) {
+    public synchronized void onApplied(Replica replica, Applied result) {
         baselines.onApplied(replica, result);
         comparisons.onApplied(replica, result);
         requests.onChanged(replica);

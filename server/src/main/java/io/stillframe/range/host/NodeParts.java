@@ -14,17 +14,19 @@ import io.stillframe.range.peer.TimeExchange;
 import io.stillframe.range.replica.CatchUpPace;
 import io.stillframe.range.replica.NodeHealth;
 import io.stillframe.range.replica.NodeServices;
+import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
-/** Makes the parts of the range layer that belong to the whole node. None of them is given a range loop's replicas. */
+/** Makes the parts of the range layer that belong to the whole node. They know little of replicas. */
 final class NodeParts {
     /** They mostly wait for the disk. */
     private static final int COPY_THREADS = 4;
 
+    final ReplicaTable replicas = new ReplicaTable();
     final Store store;
     final DiskCheck diskCheck;
     final DamageWatch damage;
@@ -38,7 +40,7 @@ final class NodeParts {
 
     NodeParts(RangeHostConfig config, RandomGenerator random) {
         Environment environment = config.environment();
-        Loop loop = config.loop();
+        Loop loop = config.threads().loop();
         Wal wal = config.wal();
         int self = config.nodeId();
         store = config.store();
@@ -48,7 +50,7 @@ final class NodeParts {
         diskCheck = new DiskCheck(wal, config.diskInDoubt(), config.listener()::onStaleDisk);
         outbox = new Outbox(self, environment, random.nextLong(), config.peers(), diskCheck, clock, knownTimelines);
         timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());
-        NodeHealth health = new NodeHealth(self);
+        NodeHealth health = new NodeHealth(self, replicas, config.listener());
         Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, health);
         Vouching vouching = new Vouching(self, wal, loop, diskCheck, liveness, config.listener()::onVouchedFor);
         services = new NodeServices(wal, new CatchUpPace(loop), liveness, vouching, health, clock, knownTimelines);

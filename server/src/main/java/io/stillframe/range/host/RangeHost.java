@@ -108,7 +108,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
         RangeHost host = new RangeHost(shared, new LoopParts(config, shared, random, stored));
         RangeStore.Recovered recovered = stored.recover(config.wal().rangeIds());
         recovered.states().forEach(state -> requireLogFrom(state, config.wal()));
-        config.loop().execute(() -> host.begin(recovered));
+        config.threads().loop().execute(() -> host.begin(recovered));
         return host;
     }
 
@@ -124,7 +124,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     private void begin(RangeStore.Recovered recovered) {
         shared.diskCheck.begin();
         clock.observe(shared.store.gcThreshold());
-        scheduler.onEachRound(parts.applier::dispatch);
+
         parts.lifecycle.recover(recovered);
         parts.baselines.start(replicas.all());
         shared.store.setExpiryGuard(parts.expiryHorizon);
@@ -232,7 +232,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public PeerFrame receive(byte[] bytes) {
         PeerFrame frame = PeerCodec.read(bytes);
-        node.loop().execute(() -> parts.inbox.onFrame(frame));
+        parts.inbox.deliver(frame);
         return frame;
     }
 
@@ -391,6 +391,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
     public void close() {
         node.loop().execute(() -> {
             scheduler.stop();
+            parts.services.loops().all().forEach(loop -> loop.scheduler().stop());
             timers.forEach(Loop.Timer::cancel);
             parts.copySender.stop();
             parts.baselines.stop();

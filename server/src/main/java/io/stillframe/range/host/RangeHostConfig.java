@@ -4,25 +4,21 @@ import io.stillframe.environment.Environment;
 import io.stillframe.range.RangeListener;
 import io.stillframe.range.peer.Peers;
 import io.stillframe.range.txn.Courier;
-import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
 /**
  * What {@code RangeHost.start} needs.
  *
- * @param loop the range loop, on which the log was opened
- * @param writer the store's one writer thread
+ * @param threads with the loop on which the log was opened
  * @param diskInDoubt whether the disk may be older than the one that the node last ran on
  * @param isUpgraded whether every node runs this release; any thread may ask
  */
 public record RangeHostConfig(
         int nodeId,
         Environment environment,
-        Loop loop,
-        Executor writer,
+        RangeThreads threads,
         Wal wal,
         Store store,
         Peers peers,

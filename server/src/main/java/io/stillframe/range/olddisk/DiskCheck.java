@@ -1,9 +1,9 @@
 package io.stillframe.range.olddisk;
 
 import io.stillframe.wal.Wal;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ public final class DiskCheck {
     final boolean startedInDoubt;
 
     private final Wal wal;
-    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private final Consumer<String> onStale;
     private final long startPosition;
     private BooleanSupplier needed = () -> false;

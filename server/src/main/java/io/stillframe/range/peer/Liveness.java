@@ -187,6 +187,11 @@ public final class Liveness implements Promises, Heartbeats {
         return former != 0 && frame.incarnation() == former;
     }
 
+    /** Whether the frame tells of no new run and no new timeline, so that taking it in concerns no replica. */
+    public boolean isRoutine(PeerFrame frame) {
+        return isPresentRun(frame.from(), frame.incarnation()) && timeExchange.hasSameTimelines(frame);
+    }
+
     /** Takes in what every frame says of its sender. */
     public void onFrame(PeerFrame frame) {
         Peer peer = peers.get(frame.from());
@@ -197,7 +202,8 @@ public final class Liveness implements Promises, Heartbeats {
             return;
         }
         peer.confirmedBytes = frame.receivedBytes();
-        if (frame.sentBytes() > 0) {
+        // Range loops may take frames out of order.
+        if (frame.sentBytes() > peer.receivedBytes || peer.incarnation != frame.incarnation()) {
             peer.receivedBytes = frame.sentBytes();
         }
         if (peer.incarnation != frame.incarnation()) {

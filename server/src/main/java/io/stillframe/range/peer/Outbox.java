@@ -12,7 +12,10 @@ import io.stillframe.range.peer.Peers.Lane;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gathers the messages of all ranges into one frame for each peer, and limits the bytes on their way to it. */
+/**
+ * Gathers the messages of all ranges into one frame for each peer, and limits the bytes on their way to it. All range
+ * loops share it.
+ */
 public final class Outbox {
     private static final Knob FRAME_BYTES = Knob.limit("bytes of a frame", 256 << 10);
     private static final int MESSAGE_BYTES = 32;
@@ -48,7 +51,7 @@ public final class Outbox {
     }
 
     /** Queues a message for the next {@link #flush(long)}. */
-    public void add(int node, PeerMessage message) {
+    public synchronized void add(int node, PeerMessage message) {
         Peer peer = peers.get(node);
         if (peer.unsent.isEmpty()) {
             waiting.add(peer);
@@ -61,7 +64,7 @@ public final class Outbox {
     }
 
     /** Sends to each peer whose pace allows it. Returns whether messages are left, for a later flush. */
-    public boolean flush(long nowNanos) {
+    public synchronized boolean flush(long nowNanos) {
         waiting.removeIf(peer -> {
             if (!peer.unsent.isEmpty() && peer.pace.tryTake(nowNanos)) {
                 flush(peer);
@@ -76,7 +79,7 @@ public final class Outbox {
         sendNow(node, lane, List.of(message));
     }
 
-    void sendNow(int node, Lane lane, List<PeerMessage> messages) {
+    synchronized void sendNow(int node, Lane lane, List<PeerMessage> messages) {
         send(peers.get(node), lane, 0, messages);
     }
 
@@ -86,7 +89,7 @@ public final class Outbox {
         return peer.sentBytes - peer.confirmedBytes < tuning.valueOf(UNCONFIRMED_BYTES_MAX);
     }
 
-    private void flush(Peer peer) {
+    private synchronized void flush(Peer peer) {
         peer.sentBytes += peer.unsentBytes;
         send(peer, Lane.RAFT, peer.sentBytes, peer.unsent);
         peer.unsent.clear();

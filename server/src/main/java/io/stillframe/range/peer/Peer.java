@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** What this node knows of another. Only the volatile fields are read off the range loop. */
+/**
+ * What this node knows of another. The node's loop changes it, and range loops read it. They change only the counts of
+ * bytes, and what the {@link Outbox} guards. Other threads read only volatile fields.
+ */
 final class Peer {
     /** A promise from the peer, good until a time on this node's steady clock. */
     record Held(long epoch, long untilNanos) {
@@ -51,9 +54,9 @@ final class Peer {
     final FramePace pace = new FramePace();
     final List<PeerMessage> unsent = new ArrayList<>();
     long unsentBytes;
-    long sentBytes;
-    long confirmedBytes;
-    long receivedBytes;
+    volatile long sentBytes;
+    volatile long confirmedBytes;
+    volatile long receivedBytes;
 
     Peer(int id) {
         this.id = id;

@@ -22,6 +22,11 @@ public record PeerFrame(
         List<PeerMessage> messages,
         List<Long> timelines) {
 
+    /** The frame as it would be had its sender put only these in it. */
+    public PeerFrame with(List<PeerMessage> some) {
+        return new PeerFrame(from, incarnation, clock, logPosition, sentBytes, receivedBytes, some, timelines);
+    }
+
     /** Such messages travel alone, in {@link Peers.Lane#BULK}. */
     public boolean isOfCopy() {
         return messages.size() == 1 && messages.getFirst() instanceof PeerMessage.OfCopy;

@@ -19,6 +19,11 @@ final class PeerTable {
 
     Peer get(int node) {
         Peer peer = find(node);
+        return peer == null ? add(node) : peer;
+    }
+
+    private synchronized Peer add(int node) {
+        Peer peer = find(node);
         if (peer == null) {
             peer = new Peer(node);
             all.add(peer);

@@ -49,9 +49,13 @@ public final class TimeExchange {
         clusterSize = nodes;
     }
 
+    boolean hasSameTimelines(PeerFrame frame) {
+        return frame.timelines().equals(timelines.bindingIds());
+    }
+
     /** Comes before the frame's messages, any of which could give this node a lease. */
     public void onFrame(PeerFrame frame) {
-        if (!frame.timelines().equals(timelines.bindingIds())) {
+        if (!hasSameTimelines(frame)) {
             for (long id : frame.timelines()) {
                 if (timelines.bind(new Charter(id, List.of()))) {
                     ask(frame.from());

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * How fast this node's leaders send old entries to members that their ranges can do without.
@@ -41,7 +42,7 @@ public final class CatchUpPace {
     private final BitSet peersBehind = new BitSet();
     private volatile Flow flow = Flow.unlimited();
     private volatile boolean governed;
-    private long proposedBytes;
+    private final LongAdder proposedBytes = new LongAdder();
     private double risingBytesPerSecond = BYTES_PER_SECOND_MIN;
 
     public CatchUpPace(Loop loop) {
@@ -55,23 +56,25 @@ public final class CatchUpPace {
     }
 
     public void endPeriod() {
-        long needed = TIMES_NEW_ENTRIES * proposedBytes * Math.max(1, peersBehind.cardinality()) / PERIOD.toSeconds();
+        long needed = TIMES_NEW_ENTRIES
+                * proposedBytes.sumThenReset()
+                * Math.max(1, peersBehind.cardinality())
+                / PERIOD.toSeconds();
         risingBytesPerSecond = peersBehind.isEmpty() ? BYTES_PER_SECOND_MIN : risingBytesPerSecond * RISE_PER_PERIOD;
         if (governed) {
             flow.setLimits(Math.max((long) risingBytesPerSecond, needed), ByteRate.UNLIMITED);
         }
-        proposedBytes = 0;
         if (waiting.isEmpty()) {
             peersBehind.clear();
         }
     }
 
     void onProposed(long bytes) {
-        proposedBytes += bytes;
+        proposedBytes.add(bytes);
     }
 
-    /** If not, the replica is woken when it is its turn. */
-    boolean allows(Replica replica, int peer, boolean hasBegun) {
+    /** If not, the replica is woken when it is its turn. Any range loop may ask. */
+    synchronized boolean allows(Replica replica, int peer, boolean hasBegun) {
         peersBehind.set(peer);
         boolean first = hasBegun || waiting.isEmpty() || called.contains(replica);
         if (first && flow.delay().isZero()) {

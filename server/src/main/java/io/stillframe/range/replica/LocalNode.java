@@ -11,7 +11,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** This node, as each part of the range layer knows it. Only the range loop may use {@code random} and {@code listener}. */
+/**
+ * This node, as each part of the range layer knows it.
+ *
+ * @param loop the node's loop. No range loop runs during its tasks, so they may touch any replica
+ * @param random only for that loop
+ */
 public record LocalNode(
         int id,
         Environment environment,
@@ -30,7 +35,7 @@ public record LocalNode(
         return logForms.get();
     }
 
-    /** Runs work on other threads, and then hands its result to the range loop. */
+    /** Runs work on other threads, and then hands its result to the node's loop. */
     public <T> void offLoop(Executor workers, Supplier<T> work, Consumer<T> then) {
         workers.execute(() -> {
             T result = work.get();

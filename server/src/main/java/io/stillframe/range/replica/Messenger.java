@@ -5,37 +5,58 @@ import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.range.peer.Outbox;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.peer.Peers;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** Sends messages about ranges. Only the range loop uses it. */
+/** Sends messages about ranges. Any range loop may use it. */
 public final class Messenger {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(1);
+
     private final LocalNode node;
     private final Outbox outbox;
-    private final ReplicaScheduler scheduler;
+    private final Loop strand;
+    private final AtomicBoolean flushQueued = new AtomicBoolean();
     private final Vouching vouching;
     private final Consumer<PeerMessage.ForRange> toSelf;
+    private boolean retryQueued;
 
     /** {@code toSelf} takes the messages that this node sends itself, as between the two halves of a merge. */
-    public Messenger(
-            LocalNode node,
-            Outbox outbox,
-            ReplicaScheduler scheduler,
-            Vouching vouching,
-            Consumer<PeerMessage.ForRange> toSelf) {
+    public Messenger(LocalNode node, Outbox outbox, Vouching vouching, Consumer<PeerMessage.ForRange> toSelf) {
+
         this.node = node;
         this.outbox = outbox;
-        this.scheduler = scheduler;
+        this.strand = node.loop().newStrand();
         this.vouching = vouching;
         this.toSelf = toSelf;
     }
 
-    /** It goes with the next round's frame. A peer that is shut out gets nothing on which it could commit. */
+    /** It goes with the next frame. A peer that is shut out gets nothing on which it could commit. */
     public void send(int to, PeerMessage.ForRange message) {
         if (to == node.id()) {
             node.loop().execute(() -> toSelf.accept(message));
         } else if (!vouching.shutsOut(to) || !isVoteOrAcknowledgement(message)) {
             outbox.add(to, message);
-            scheduler.requestRound();
+            requestFlush();
+        }
+    }
+
+    /** The flush comes after the tasks that are queued already, so their messages share its frames. */
+    private void requestFlush() {
+        if (!flushQueued.get() && flushQueued.compareAndSet(false, true)) {
+            strand.execute(this::flush);
+        }
+    }
+
+    private void flush() {
+        flushQueued.set(false);
+        if (outbox.flush(strand.nanoTime()) && !retryQueued) {
+            retryQueued = true;
+            strand.schedule(RETRY_PAUSE, () -> {
+                retryQueued = false;
+                requestFlush();
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.range.replica;
 
+import io.stillframe.range.RangeListener;
 import io.stillframe.range.peer.Liveness;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,19 +12,24 @@ public final class NodeHealth implements Liveness.Listener {
     private static final long WRITER_STUCK_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final int self;
-    private final List<WatchedLoop> loops = new ArrayList<>();
+    private final ReplicaTable replicas;
+    private final RangeListener listener;
+    private final List<Stopwatch> syncs = new ArrayList<>();
+    private final List<Stopwatch> writers = new ArrayList<>();
     private boolean refusesLeases;
 
-    private record WatchedLoop(
-            LocalNode node, ReplicaTable replicas, ReplicaScheduler scheduler, Stopwatch writerBusy) {}
-
-    public NodeHealth(int self) {
+    public NodeHealth(int self, ReplicaTable replicas, RangeListener listener) {
         this.self = self;
+        this.replicas = replicas;
+        this.listener = listener;
     }
 
-    /** Counts a range loop, with its store writer, as a part of this node. */
-    public void watch(LocalNode node, ReplicaTable replicas, ReplicaScheduler scheduler, Stopwatch writerBusy) {
-        loops.add(new WatchedLoop(node, replicas, scheduler, writerBusy));
+    public void watchLog(ReplicaScheduler scheduler) {
+        syncs.add(scheduler.syncing);
+    }
+
+    public void watchWriter(Stopwatch busy) {
+        writers.add(busy);
     }
 
     public void setRefusesLeases(boolean refuse) {
@@ -37,33 +43,27 @@ public final class NodeHealth implements Liveness.Listener {
 
     @Override
     public boolean isHealthy() {
-        return loops.stream()
-                .allMatch(loop -> loop.scheduler.syncing.elapsedNanos() < LOG_STUCK_NANOS
-                        && loop.writerBusy.elapsedNanos() < WRITER_STUCK_NANOS);
+        return syncs.stream().allMatch(sync -> sync.elapsedNanos() < LOG_STUCK_NANOS)
+                && writers.stream().allMatch(writer -> writer.elapsedNanos() < WRITER_STUCK_NANOS);
     }
 
     @Override
     public boolean standsAlone() {
         List<Integer> onlySelf = List.of(self);
-        return loops.stream()
-                .flatMap(loop -> loop.replicas.all().stream())
+        return replicas.all().stream()
                 .anyMatch(replica -> replica.raft.members().voters().equals(onlySelf));
     }
 
     @Override
     public void onPeerChanged(int peer, boolean restarted) {
-        loops.forEach(loop -> onPeerChanged(loop, peer, restarted));
-    }
-
-    private static void onPeerChanged(WatchedLoop loop, int peer, boolean restarted) {
-        for (Replica replica : loop.replicas.all()) {
+        for (Replica replica : replicas.all()) {
             if (restarted && replica.raft.leader() == peer) {
                 replica.raft.doubtLeader();
             }
             if (replica.raft.leader() == peer || replica.raft.members().contains(peer)) {
-                loop.scheduler.keepTicking(replica);
+                replica.loop.scheduler().keepTicking(replica);
                 if (replica.raft.leadership() != null) {
-                    loop.node.listener().onRangeChanged(replica.id);
+                    listener.onRangeChanged(replica.id);
                 }
             }
         }

@@ -33,7 +33,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public long random(long bound) {
-        return services.node().random().nextLong(bound);
+        return replica.loop.random().nextLong(bound);
     }
 
     @Override
@@ -100,7 +100,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public void sendWhenDurable(int to, RaftMessage message) {
-        services.scheduler().whenDurable(() -> send(to, message));
+        replica.loop.scheduler().whenDurable(() -> send(to, message));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.stillframe.range.replica;
 
-import io.stillframe.range.peer.Outbox;
+import static io.stillframe.runtime.Invariants.check;
+
 import io.stillframe.runtime.Loop;
 import io.stillframe.wal.Wal;
 import java.time.Duration;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * Does the work of all replicas in rounds. A round runs after whatever the loop had queued, so under load it gathers
+ * Does the work of one loop's replicas in rounds. A round runs after whatever the loop had queued, so under load it gathers
  * many proposals into one frame for each peer and one log write. One timer ticks the replicas that are awake; an idle
  * replica is in no list here. See {@code journal/pacing-and-collector.md}.
  */
@@ -17,39 +18,31 @@ public final class ReplicaScheduler {
     private static final Duration TICK = Duration.ofMillis(10);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(1);
 
-    /**
-     * Leaders send no more often than this. Each frame costs every replica a wake-up, an fsync and a reply, so pacing
-     * the source saves them all. Answers are never held back, and nor is a write that follows a quiet moment.
-     */
-    private static final long FLUSH_GAP_NANOS = 500_000;
-
     /** How long the log has been writing without finishing anything. */
     final Stopwatch syncing;
 
     private final Loop loop;
     private final Wal wal;
-    private final Outbox outbox;
+    private final FlushPace pace;
     private final LongConsumer onLogDurable;
 
     private final ReplicaQueue toFlush = new ReplicaQueue(ReplicaQueue.Purpose.FLUSH);
     private final ReplicaQueue toTick = new ReplicaQueue(ReplicaQueue.Purpose.TICK);
     private List<Runnable> afterSync = new ArrayList<>();
     private Runnable eachRound = () -> {};
-    private long flushedNanos;
+
     private boolean flushQueued;
     private boolean roundQueued;
-    private boolean outboxRetryQueued;
     private boolean tickQueued;
     private int syncsInFlight;
     private boolean stopped;
 
-    public ReplicaScheduler(Loop loop, Wal wal, Outbox outbox, LongConsumer onLogDurable) {
+    public ReplicaScheduler(Loop loop, Wal wal, FlushPace pace, LongConsumer onLogDurable) {
         this.loop = loop;
         this.wal = wal;
-        this.outbox = outbox;
+        this.pace = pace;
         this.onLogDurable = onLogDurable;
         this.syncing = new Stopwatch(loop);
-        this.flushedNanos = loop.nanoTime();
     }
 
     public void onEachRound(Runnable task) {
@@ -72,6 +65,7 @@ public final class ReplicaScheduler {
     }
 
     void keepTicking(Replica replica) {
+        checkInLoop();
         toTick.add(replica);
         if (!tickQueued) {
             tickQueued = true;
@@ -90,6 +84,7 @@ public final class ReplicaScheduler {
     }
 
     public void requestRound() {
+        checkInLoop();
         if (!roundQueued) {
             roundQueued = true;
             loop.execute(this::runRound);
@@ -101,7 +96,7 @@ public final class ReplicaScheduler {
             return;
         }
         flushQueued = true;
-        long waitNanos = FLUSH_GAP_NANOS - (loop.nanoTime() - flushedNanos);
+        long waitNanos = pace.waitNanos();
         if (waitNanos > 0) {
             loop.schedule(Duration.ofNanos(waitNanos), this::flushReplicas);
         } else {
@@ -120,7 +115,7 @@ public final class ReplicaScheduler {
         flushQueued = false;
         // Only new entries ask for a sync. A flush that had none to send does not make the next one wait.
         if (afterSync.size() > syncsWanted) {
-            flushedNanos = loop.nanoTime();
+            pace.onFlushed();
         }
     }
 
@@ -129,19 +124,8 @@ public final class ReplicaScheduler {
             return;
         }
         roundQueued = false;
-        flushOutbox();
         sync();
         eachRound.run();
-    }
-
-    private void flushOutbox() {
-        if (outbox.flush(loop.nanoTime()) && !outboxRetryQueued) {
-            outboxRetryQueued = true;
-            loop.schedule(RETRY_PAUSE, () -> {
-                outboxRetryQueued = false;
-                requestRound();
-            });
-        }
     }
 
     private void sync() {
@@ -152,13 +136,24 @@ public final class ReplicaScheduler {
         afterSync = new ArrayList<>();
         syncsInFlight++;
         syncing.start();
-        wal.sync(() -> {
-            syncing.restartIf(--syncsInFlight > 0);
+        wal.syncOnStrand(() -> {
             if (!stopped) {
                 onLogDurable.accept(wal.durablePosition());
-                tasks.forEach(Runnable::run);
             }
+            loop.dispatch(() -> onSynced(tasks));
         });
+    }
+
+    private void onSynced(List<Runnable> tasks) {
+        syncing.restartIf(--syncsInFlight > 0);
+        if (!stopped) {
+            tasks.forEach(Runnable::run);
+        }
+    }
+
+    /** Whatever changes a replica soon wakes it or syncs its log, so the simulator notices a task on the wrong loop. */
+    void checkInLoop() {
+        check(loop.inLoop(), "a replica is used only on its own loop, or on the node's");
     }
 
     private void tick() {

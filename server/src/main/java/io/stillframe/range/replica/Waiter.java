@@ -7,4 +7,12 @@ public interface Waiter {
 
     /** Gives up: its time has run out, or the replica is gone. */
     void abandon();
+
+    /**
+     * Whether it touches only its replica and what belongs to that replica's loop, and so may run there. Other waiters
+     * run on the node's loop, which holds up all ranges each time.
+     */
+    default boolean isConfined() {
+        return false;
+    }
 }

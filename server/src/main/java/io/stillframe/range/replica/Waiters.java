@@ -11,7 +11,9 @@ final class Waiters {
 
     private final Loop loop;
     private List<Waiting> waiting = List.of();
+    private boolean queuedOnNodesLoop;
 
+    /** The loop is the node's. */
     Waiters(Loop loop) {
         this.loop = loop;
     }
@@ -30,6 +32,11 @@ final class Waiters {
         }
         long now = loop.nanoTime();
         for (Waiting next : takeAll()) {
+            if (!mayRun(next.waiter())) {
+                keep(next);
+                advanceOnNodesLoop(replica);
+                continue;
+            }
             if (next.waiter().advance(replica)) {
                 continue;
             }
@@ -38,6 +45,20 @@ final class Waiters {
             } else {
                 keep(next);
             }
+        }
+    }
+
+    boolean mayRun(Waiter waiter) {
+        return waiter.isConfined() || loop.inLoop();
+    }
+
+    private void advanceOnNodesLoop(Replica replica) {
+        if (!queuedOnNodesLoop) {
+            queuedOnNodesLoop = true;
+            loop.execute(() -> {
+                queuedOnNodesLoop = false;
+                advance(replica);
+            });
         }
     }
 

@@ -12,8 +12,8 @@
  *   <li>An idle replica is in no queue and has no timer.
  * </ul>
  *
- * <p>The range loop owns everything here. Any thread may look a replica up by key, read its view and its marks, and
- * sample its load.
+ * <p>A replica belongs to its {@code RangeLoop}, and the node's loop may touch all of them. Any thread may look a replica up
+ * by key, read its view and its marks, and sample its load.
  */
 @NullMarked
 package io.stillframe.range.replica;

@@ -34,7 +34,6 @@ final class LostReplies {
             ErrorCode.ISSUED_TOO_LONG_AGO,
             "an earlier attempt was applied, but the values that it returned are no longer kept");
 
-    private final LocalNode node;
     private final ReplicaTable replicas;
     private final Store store;
     private final Mending mending;
@@ -42,39 +41,42 @@ final class LostReplies {
 
     LostReplies(LocalNode node, ReplicaTable replicas, Store store, Mending mending) {
         this.mending = mending;
-        this.node = node;
         this.replicas = replicas;
         this.store = store;
         this.worker = node.environment().newWorkers("lost-reply", 1);
     }
 
-    /** For the range loop, and replies there. The timestamp is that of the attempt that was applied. */
+    /** Any thread, and replies on any. The timestamp is that of the attempt that was applied. */
     void rebuild(Key key, byte[] command, long timestamp, boolean isRetry, Consumer<Response> reply) {
         Runnable rebuild =
-                () -> node.offLoop(worker, () -> replyTo(LogCommand.attemptIn(command), timestamp, isRetry), reply);
+                () -> worker.execute(() -> reply.accept(replyTo(LogCommand.attemptIn(command), timestamp, isRetry)));
         Replica first = replicas.floor(key);
         if (first == null || first.view().sealedAt() >= timestamp || LogCommand.isLargeWrite(command)) {
             rebuild.run();
             return;
         }
         Write write = LogCommand.attemptIn(command).write();
-        first.await(
-                new Waiter() {
-                    @Override
-                    public boolean advance(Replica replica) {
-                        boolean due = isWritten(write, timestamp, replica.view());
-                        if (due) {
-                            rebuild.run();
-                        }
-                        return due;
-                    }
+        Waiter untilWritten = new Waiter() {
+            @Override
+            public boolean advance(Replica replica) {
+                boolean due = isWritten(write, timestamp, replica.view());
+                if (due) {
+                    rebuild.run();
+                }
+                return due;
+            }
 
-                    @Override
-                    public void abandon() {
-                        reply.accept(QUEUED);
-                    }
-                },
-                Proposal.PATIENT);
+            @Override
+            public void abandon() {
+                reply.accept(QUEUED);
+            }
+
+            @Override
+            public boolean isConfined() {
+                return true;
+            }
+        };
+        first.loop.strand().dispatch(() -> first.await(untilWritten, Proposal.PATIENT));
     }
 
     private static boolean isWritten(Write write, long timestamp, ReplicaView view) {

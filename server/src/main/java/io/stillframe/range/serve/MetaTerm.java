@@ -135,6 +135,11 @@ public final class MetaTerm implements MetaLease, Waiter {
     }
 
     @Override
+    public boolean isConfined() {
+        return true;
+    }
+
+    @Override
     public void abandon() {
         ended.complete(null);
         while (!unproposed.isEmpty()) {

@@ -45,6 +45,11 @@ abstract class Pending implements Waiter, Runnable {
     }
 
     @Override
+    public final boolean isConfined() {
+        return true;
+    }
+
+    @Override
     public final void abandon() {
         answer(new Response.Redirect(null));
     }

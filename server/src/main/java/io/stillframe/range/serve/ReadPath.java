@@ -9,6 +9,7 @@ import io.stillframe.range.ReadTimer;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a read may be answered, and has {@link Reads} answer it. Most are answered on the thread that brought
- * them. The rest go to the range loop, to wait for their {@link EarlierWrites}, a lease or a seal.
+ * them. The rest go to their replica's loop, to wait for their {@link EarlierWrites}, a lease or a seal.
  */
 final class ReadPath {
     /** As long as a write may take, since a read that began again would find new writes in flight. */
@@ -35,16 +36,21 @@ final class ReadPath {
     private final ReplicaTable replicas;
     private final Reads reads;
     private final WaitingRoom room;
-    private final CommitWait commitWait;
+    private final PerLoop<CommitWait> commitWaits;
 
-    ReadPath(ReplicaServices services, ReplicaTable replicas, Reads reads, WaitingRoom room, CommitWait commitWait) {
+    ReadPath(
+            ReplicaServices services,
+            ReplicaTable replicas,
+            Reads reads,
+            WaitingRoom room,
+            PerLoop<CommitWait> commitWaits) {
         this.writesPatience = services.node().durationOf(WRITES_PATIENCE);
         this.clock = services.shared().clock();
         this.replicas = replicas;
         this.node = services.node();
         this.reads = reads;
         this.room = room;
-        this.commitWait = commitWait;
+        this.commitWaits = commitWaits;
     }
 
     /** Any thread. */
@@ -76,7 +82,7 @@ final class ReadPath {
             } else if (read.request() instanceof Request.Get && response instanceof Response.Done unsettled) {
                 room.submit(new PendingExpiry(unsettled.range().start(), unsettled.timestamp(), read, caller));
             } else {
-                commitWait.answerRead(read.request(), response, caller);
+                commitWaits.of(replica).answerRead(read.request(), response, caller);
             }
         });
     }
@@ -105,7 +111,7 @@ final class ReadPath {
     private void start(Replica replica, Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
         Replica awaited = read.earlier().awaited();
         if (awaited != null) {
-            room.admit(new AfterEarlierWrites(awaited, read, timer, reply));
+            room.admit(awaited, new AfterEarlierWrites(awaited, read, timer, reply));
         } else if (!reads.tryServe(replica, read, reply)) {
             room.submit(new PendingRead(read, reply));
         }
@@ -140,6 +146,11 @@ final class ReadPath {
                 return false;
             }
             home.execute(this::goOn);
+            return true;
+        }
+
+        @Override
+        public boolean isConfined() {
             return true;
         }
 

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes that wait at their leader for keys that transactions hold. Each stands in line only for the keys that it has
  * found taken, so it blocks no others. Later writes of those keys queue behind it, so no stream of them can starve it. All
- * lines are in one order of arrival, so they form no cycle. No right answer rests on this, and only the range loop uses it.
+ * lines are in one order of arrival, so they form no cycle. No right answer rests on this, and each range loop has its own.
  */
 final class Turns {
     private final Loop loop;
@@ -57,7 +57,7 @@ final class Turns {
 
     /** Proposes the write again whenever its keys look free. Once its patience ends, it gets {@link HeldKeys#REFUSAL}. */
     void await(Proposal proposal, Consumer<Response> reply) {
-        new Turn(proposal, reply).queue();
+        loop.dispatch(() -> new Turn(proposal, reply).queue());
     }
 
     private final class Turn implements Waiter {
@@ -86,7 +86,7 @@ final class Turns {
         void queue() {
             Replica replica = replicas.floor(proposal.command().routingKey());
             long leftNanos = deadlineNanos - loop.nanoTime();
-            if (replica == null || leftNanos <= 0) {
+            if (replica == null || !replica.loop.strand().equals(loop) || leftNanos <= 0) {
                 abandon();
                 return;
             }
@@ -110,7 +110,21 @@ final class Turns {
             if (!keepsItsPlace) {
                 leaveLines();
             }
-            propose.accept(proposal.inItsTurn(), this::onOutcome);
+            propose.accept(proposal.inItsTurn(), outcome -> onLoop(() -> onOutcome(outcome)));
+            return true;
+        }
+
+        /** A look-up ends on any thread, and a write may have followed its key to another loop. */
+        private void onLoop(Runnable step) {
+            if (Watches.areIn(proposal.write())) {
+                loop.execute(step);
+            } else {
+                loop.dispatch(step);
+            }
+        }
+
+        @Override
+        public boolean isConfined() {
             return true;
         }
 

@@ -8,6 +8,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Timestamps;
+import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
@@ -15,7 +16,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a request to its replica on the range loop. There it waits briefly if its range is in the middle of an election,
+ * Takes a request to its replica's loop. There it waits briefly if its range is in the middle of an election,
  * a split or a handover, and is otherwise sent to where it may do better. It knows nothing of what a request does.
  *
  * <p>A request never moves the clock: one whose timestamp is a little ahead waits for the clock instead, since otherwise a
@@ -26,37 +27,34 @@ final class WaitingRoom {
 
     private final ReplicaServices services;
     private final ReplicaTable replicas;
-    private final Intake intake;
+    private final PerLoop<Intake> intakes;
 
     WaitingRoom(ReplicaServices services, ReplicaTable replicas) {
         this.services = services;
         this.replicas = replicas;
-        this.intake = new Intake(services.node().loop());
+        this.intakes = services.loops().map(loop -> new Intake(loop.strand()));
     }
 
     /** Any thread. */
     void submit(Pending pending) {
         Response refusal = refusalIfInFuture(pending.notBefore);
+        Replica replica = replicas.floor(pending.key);
         if (refusal != null) {
             pending.answer(refusal);
-        } else if (isLedElsewhere(pending.key)) {
+        } else if (replica != null && isLedElsewhere(replica, pending.key)) {
             pending.abandon();
         } else {
-            intake.add(pending);
+            admit(replica, pending);
         }
     }
 
-    /** Any thread. Runs a step of a request on the range loop, in turn with the other requests. */
-    void admit(Runnable step) {
-        intake.add(step);
+    /** Any thread. Runs a step of a request on a replica's loop, or on any, in turn with the other requests. */
+    void admit(@Nullable Replica replica, Runnable step) {
+        (replica == null ? intakes.any() : intakes.of(replica)).add(step);
     }
 
     /** After a failover every client asks the wrong node about every range, which must not keep the range loop busy. */
-    private boolean isLedElsewhere(Key key) {
-        Replica replica = replicas.floor(key);
-        if (replica == null) {
-            return false;
-        }
+    private boolean isLedElsewhere(Replica replica, Key key) {
         Route route = replica.view().route();
         if (route.leader() == RangeDescriptor.NO_NODE
                 || route.leader() == services.node().id()
@@ -67,10 +65,12 @@ final class WaitingRoom {
         return true;
     }
 
-    /** For the range loop. Its patience starts anew. */
+    /** Any thread. Its patience starts anew. A split or a merge may have given its key to a replica on another loop. */
     void place(Pending pending) {
         Replica replica = replicas.floor(pending.key);
-        if (replica == null
+        if (replica != null && !replica.loop.strand().inLoop()) {
+            admit(replica, pending);
+        } else if (replica == null
                 || !replica.shape().span().contains(pending.key)
                 || services.scheduler().isStopped()) {
             pending.abandon();
@@ -79,7 +79,13 @@ final class WaitingRoom {
         }
     }
 
-    /** For the range loop. Whether a replica that cannot serve a request now may soon. */
+    /** Any thread. */
+    boolean isOnLoopOf(Key key) {
+        Replica replica = replicas.floor(key);
+        return replica != null && replica.loop.strand().inLoop();
+    }
+
+    /** For the replica's loop. Whether a replica that cannot serve a request now may soon. */
     boolean isWorthWaitingAt(Replica replica) {
         if (replica.raft.leadership() == null && replica.raft.leader() != RangeDescriptor.NO_NODE) {
             replica.onMisdirectedRequest();

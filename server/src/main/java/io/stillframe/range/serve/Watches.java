@@ -10,7 +10,6 @@ import io.stillframe.range.replica.Footprint;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
-import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -31,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Watches {
     private static final long NO_SUCH_VERSION = Long.MAX_VALUE;
 
-    private final Loop loop;
     private final ReplicaTable replicas;
     private final Store store;
     private final WaitingRoom room;
@@ -54,8 +52,8 @@ final class Watches {
     /** A proposal with its watches replaced, and the watched keys that were found without a value. */
     private record Resolved(Proposal proposal, boolean changed, List<Key> absent) {}
 
-    Watches(Loop loop, ReplicaTable replicas, Store store, WaitingRoom room, ReadPath reads, WritePath writes) {
-        this.loop = loop;
+    Watches(ReplicaTable replicas, Store store, WaitingRoom room, ReadPath reads, WritePath writes) {
+
         this.replicas = replicas;
         this.store = store;
         this.room = room;
@@ -123,7 +121,7 @@ final class Watches {
     private void release(Baseline baseline) {
         Footprint reserved = baseline.reserved();
         if (reserved != null) {
-            loop.execute(() -> baseline.replica().release(reserved));
+            baseline.replica().loop.strand().execute(() -> baseline.replica().release(reserved));
         }
     }
 

@@ -8,7 +8,9 @@ import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.replica.Footprint;
 import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.LogForm;
 import java.time.Duration;
@@ -22,42 +24,47 @@ import org.jspecify.annotations.Nullable;
 final class WritePath {
     private final LocalNode node;
     private final ClusterClock clock;
+    private final ReplicaTable replicas;
     private final WaitingRoom room;
     private final EarlyReads earlyReads;
-    private final CommitWait commitWait;
+    private final PerLoop<CommitWait> commitWaits;
     private final LostReplies lostReplies;
-    private final Turns turns;
+    private final PerLoop<Turns> turns;
 
     WritePath(
             LocalNode node,
             ClusterClock clock,
+            ReplicaTable replicas,
             WaitingRoom room,
             EarlyReads earlyReads,
-            CommitWait commitWait,
+            PerLoop<CommitWait> commitWaits,
             LostReplies lostReplies,
-            Turns turns) {
+            PerLoop<Turns> turns) {
         this.turns = turns;
         this.node = node;
         this.clock = clock;
+        this.replicas = replicas;
         this.room = room;
         this.earlyReads = earlyReads;
-        this.commitWait = commitWait;
+        this.commitWaits = commitWaits;
         this.lostReplies = lostReplies;
     }
 
     /** Any thread. Its conditions must be such as every replica can evaluate; see {@link Watches}. */
     void propose(Proposal proposal, Footprint footprint, Consumer<Response> reply) {
         PendingWrite write = new PendingWrite(proposal, footprint, reply);
-        if (proposal.hasTurn() && node.loop().inLoop()) {
+        if (proposal.hasTurn() && room.isOnLoopOf(write.key)) {
             room.place(write);
         } else {
             room.submit(write);
         }
     }
 
-    /** For the range loop. A client whose write has waited in vain is told only to try again. */
+    /** Any thread. A client whose write has waited in vain is told only to try again. */
     void awaitTurn(Proposal proposal, Consumer<Response> reply) {
-        turns.await(
+        Replica replica = replicas.floor(proposal.command().routingKey());
+        Turns ofItsLoop = replica == null ? turns.any() : turns.of(replica);
+        ofItsLoop.await(
                 proposal,
                 outcome -> reply.accept(
                         proposal.command() instanceof LogCommand.Attempt attempt && outcome.equals(HeldKeys.REFUSAL)
@@ -77,10 +84,12 @@ final class WritePath {
             reply.accept(refusal);
             return;
         }
-        commitWait.onceRevealable(
-                lift.visibleAt(),
-                () -> propose(new Proposal(LogCommand.of(lift), lift.visibleAt()), Footprint.ANY_KEY, reply),
-                reply);
+        commitWaits
+                .any()
+                .onceRevealable(
+                        lift.visibleAt(),
+                        () -> propose(new Proposal(LogCommand.of(lift), lift.visibleAt()), Footprint.ANY_KEY, reply),
+                        reply);
     }
 
     /** A write that waits to be logged. It keeps only its command, which says it all in a fraction of the memory. */
@@ -130,7 +139,8 @@ final class WritePath {
             if (replica.marks.isReserved(footprint)) {
                 return false;
             }
-            if (!hasTurn && (heldSpan == null ? turns.haveLineFor(footprint) : turns.haveLineIn(heldSpan))) {
+            Turns waiting = turns.of(replica);
+            if (!hasTurn && (heldSpan == null ? waiting.haveLineFor(footprint) : waiting.haveLineIn(heldSpan))) {
                 onHeld();
             } else {
                 log(replica);
@@ -140,7 +150,7 @@ final class WritePath {
 
         final void log(Replica replica) {
             replica.countRequest(key);
-            replica.propose(command, footprint, stamper, this::onOutcome);
+            replica.propose(command, footprint, stamper, outcome -> onOutcome(outcome, commitWaits.of(replica)));
             stamp = replica.log.lastTimestamp();
             if (isPrepare) {
                 replica.marks.onPrepared();
@@ -161,7 +171,7 @@ final class WritePath {
         }
 
         /** Its entry has been applied or given up. The answer waits for cluster time to pass its stamp. */
-        private void onOutcome(Response outcome) {
+        private void onOutcome(Response outcome, CommitWait commitWait) {
             if (outcome.equals(HeldKeys.REFUSAL)) {
                 onHeld();
                 return;

@@ -44,7 +44,7 @@ final class EntryApplier {
     private final ApplyTask task;
     private final RangeState state;
     private final Store.Batch batch;
-    private final Journal journal;
+    private final JournalPage journal;
     private final ReplyRoom replies;
     private final Function<Key, Version> latest = this::latest;
     private final Consumer<Version> put = this::put;
@@ -56,7 +56,7 @@ final class EntryApplier {
     /** What was last found for the entry in hand. Each look at the cache is a copy, and most writes read one key. */
     private @Nullable Version lastFound;
 
-    EntryApplier(ApplyTask task, Store.Batch batch, Journal journal, ReplyRoom replies) {
+    EntryApplier(ApplyTask task, Store.Batch batch, JournalPage journal, ReplyRoom replies) {
         this.task = task;
         this.state = task.state();
         this.batch = batch;

@@ -48,6 +48,9 @@ public final class RangeState {
     /** Whether the next entry waits for cold keys. It is not stored. */
     boolean parked;
 
+    /** The writer that has {@linkplain Journal#claim claimed} it. */
+    volatile @Nullable Thread writer;
+
     RangeState(RangeShape shape, LogPosition applied, Sessions sessions) {
         this.shape = shape;
         this.applied = applied;

@@ -14,18 +14,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Every change that ranges make to the store, each as one atomic batch. Keys that no replica claims are always empty.
- * Only the store's writer calls this, once the node has started.
+ * Only the store's writers call this, once the node has started. Several may {@link #apply} plain writes at once, to
+ * different ranges. Everything else runs alone.
  */
 public final class RangeStore {
     private static final Key TOMBSTONES = Key.of("gone/");
+    private static final int PAGE_BYTES_PER_ENTRY = 64;
 
     private final Store store;
+    private final Tuning tuning;
+    private final int writers;
     private final Journal journal;
     private volatile long highestBuriedId = -1;
     private volatile boolean writesTagged;
@@ -48,11 +52,18 @@ public final class RangeStore {
         this(
                 store,
                 environment,
-                environment.memory().budget(NodeMemory.Share.RECEIPTS).limitBytes());
+                environment.memory().budget(NodeMemory.Share.RECEIPTS).limitBytes(),
+                environment.rangeLoops());
     }
 
     RangeStore(Store store, Tuning tuning, long receiptBytesMax) {
-        this.journal = new Journal(store, tuning, receiptBytesMax);
+        this(store, tuning, receiptBytesMax, 1);
+    }
+
+    RangeStore(Store store, Tuning tuning, long receiptBytesMax, int writers) {
+        this.journal = new Journal(store, tuning, receiptBytesMax, writers);
+        this.tuning = tuning;
+        this.writers = writers;
         this.store = store;
     }
 
@@ -111,27 +122,30 @@ public final class RangeStore {
     }
 
     public void putTombstone(long rangeId, Tombstone tombstone) {
-        commit(batch -> putTombstone(rangeId, tombstone, batch));
+        commit((batch, _) -> putTombstone(rangeId, tombstone, batch));
     }
 
     public void found(List<RangeState> states) {
-        commit(batch -> states.forEach(state -> journal.save(state, batch)));
+        commit((_, page) -> states.forEach(state -> page.save(state)));
     }
 
     /** Applies committed entries, each task in one batch. No range has two tasks in one call. */
     public List<Applied> apply(List<ApplyTask> tasks) {
         List<Applied> results = new ArrayList<>(tasks.size());
-        ReplyRoom replies = new ReplyRoom();
+        ReplyRoom replies = new ReplyRoom(writers);
+        int entries = tasks.stream().mapToInt(task -> task.entries().size()).sum();
+        journal.claim(tasks);
         while (results.size() < tasks.size()) {
-            commit(batch -> {
+            commit(new JournalPage(PAGE_BYTES_PER_ENTRY * (entries + tasks.size())), (batch, page) -> {
                 do {
-                    results.add(apply(tasks.get(results.size()), batch, replies));
-                } while (results.size() < tasks.size() && !journal.isBatchFull());
+                    results.add(apply(tasks.get(results.size()), batch, page, replies));
+                } while (results.size() < tasks.size() && !page.isFull(tuning));
             });
         }
         for (int i = 0; i < results.size(); i++) {
             results.set(i, onceCommitted(tasks.get(i).state(), results.get(i)));
         }
+        journal.release(tasks);
         return results;
     }
 
@@ -144,14 +158,16 @@ public final class RangeStore {
         return result.with(born == null ? Tombstone.NONE : tombstone(born.shape.id()), state.heldKeys());
     }
 
-    private Applied apply(ApplyTask task, Store.Batch batch, ReplyRoom replies) {
+    private Applied apply(ApplyTask task, Store.Batch batch, JournalPage page, ReplyRoom replies) {
         RangeState state = task.state();
+        long receiptBytesBefore = state.receiptBytesInMemory();
         RangeShape before = state.shape;
         LogForm formBefore = state.form;
         boolean staysConfirmed = state.isConfirmed()
                 && !task.hasData()
                 && (task.absorbed() == null || task.absorbed().isConfirmed());
-        Applied result = new EntryApplier(task, batch, journal, replies).run();
+        Applied result = new EntryApplier(task, batch, page, replies).run();
+        page.countReceipts(state.receiptBytesInMemory() - receiptBytesBefore);
         if (staysConfirmed) {
             state.confirm();
             if (result.born() != null) {
@@ -159,16 +175,17 @@ public final class RangeStore {
             }
         }
         if (state.shape == before && state.form == formBefore) {
-            journal.addPosition(state, batch);
+            page.addPosition(state);
         } else {
             noteForm(state);
-            journal.save(state, batch);
+            page.save(state);
         }
         if (result.born() != null) {
-            journal.save(result.born(), batch);
+            page.countReceipts(result.born().receiptBytesInMemory());
+            page.save(result.born());
         }
         if (task.absorbed() != null) {
-            bury(task.absorbed(), Tombstone.MERGED_AWAY, batch);
+            bury(task.absorbed(), Tombstone.MERGED_AWAY, batch, page);
         }
         return result;
     }
@@ -176,15 +193,15 @@ public final class RangeStore {
     public void saveTrust(RangeState state, Trust trust, long confirmedIndex) {
         state.trust = trust;
         state.confirmedIndex = confirmedIndex;
-        commit(batch -> journal.save(state, batch));
+        commit((_, page) -> page.save(state));
     }
 
     /** Notes for each state an index up to which it has been confirmed. */
     public void confirm(Map<RangeState, Long> indexes) {
-        commit(batch -> indexes.forEach((state, index) -> {
+        commit((_, page) -> indexes.forEach((state, index) -> {
             if (state.applied.index() == index && state.confirmedIndex != index) {
                 state.confirmedIndex = index;
-                journal.addPosition(state, batch);
+                page.addPosition(state);
             }
         }));
     }
@@ -196,26 +213,26 @@ public final class RangeStore {
 
     /** Deletes the old state's keys, and puts a new state in its place, with no keys yet. */
     public void replace(@Nullable RangeState old, RangeState fresh) {
-        commit(batch -> {
+        commit((batch, page) -> {
             if (old != null) {
                 clear(old.shape.descriptor(), batch);
-                journal.forget(old, batch);
+                page.forget(old);
             }
-            journal.save(fresh, batch);
+            page.save(fresh);
         });
     }
 
     /** Deletes a replica that is no member as of the tombstone's generation. */
     public void destroy(RangeState state, Tombstone tombstone) {
-        commit(batch -> {
+        commit((batch, page) -> {
             clear(state.shape.descriptor(), batch);
-            bury(state, tombstone, batch);
+            bury(state, tombstone, batch, page);
         });
     }
 
     /** Adds part of a copy to a hollow replica. The sender has collected history below its threshold. */
     public void fill(RangeDescriptor range, List<Version> versions, long gcThreshold) {
-        commit(batch -> {
+        commit((batch, _) -> {
             if (range.holdsKeys()) {
                 batch.raiseGcThreshold(gcThreshold);
                 versions.forEach(batch::put);
@@ -227,7 +244,7 @@ public final class RangeStore {
 
     /** The same for a file of the copy, which is durable here under this number. */
     public void fill(CopiedSlice slice, long fileId, long gcThreshold) {
-        commit(batch -> {
+        commit((batch, _) -> {
             batch.raiseGcThreshold(gcThreshold);
             batch.adopt(slice, fileId);
         });
@@ -240,11 +257,11 @@ public final class RangeStore {
         }
         noteForm(copied);
         copied.publishHolds();
-        commit(batch -> journal.save(copied, batch));
+        commit((_, page) -> page.save(copied));
     }
 
-    private void bury(RangeState state, Tombstone tombstone, Store.Batch batch) {
-        journal.forget(state, batch);
+    private void bury(RangeState state, Tombstone tombstone, Store.Batch batch, JournalPage page) {
+        page.forget(state);
         putTombstone(state.shape.id(), tombstone, batch);
     }
 
@@ -261,10 +278,13 @@ public final class RangeStore {
         }
     }
 
-    private void commit(Consumer<Store.Batch> changes) {
+    private void commit(BiConsumer<Store.Batch, JournalPage> changes) {
+        commit(new JournalPage(PAGE_BYTES_PER_ENTRY), changes);
+    }
+
+    private void commit(JournalPage page, BiConsumer<Store.Batch, JournalPage> changes) {
         Store.Batch batch = store.batch();
-        changes.accept(batch);
-        journal.endPage(batch);
-        batch.commit();
+        changes.accept(batch, page);
+        journal.commit(page, batch);
     }
 }

@@ -3,11 +3,12 @@ package io.stillframe.range.state;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the heap that all of a node's receipts take, and says whose must leave it: those unused for longest. */
 final class ReceiptMemory {
-    private record Use(long bytes, long page) {}
+    private record Use(long bytes, long commit) {}
 
     private final long bytesMax;
     private final SequencedMap<RangeState, Use> uses = new LinkedHashMap<>();
@@ -17,32 +18,32 @@ final class ReceiptMemory {
         this.bytesMax = bytesMax;
     }
 
-    /** Notes that the journal's page has changed the state. Returns by how many bytes its receipts have grown. */
-    long onUsed(RangeState state, long page) {
-        long before = forget(state);
+    /** Notes that the journal's commit with this number has changed the state. */
+    void onUsed(RangeState state, long commit) {
+        forget(state);
         long now = state.receiptBytesInMemory();
         if (now > 0) {
-            uses.put(state, new Use(now, page));
+            uses.put(state, new Use(now, commit));
             bytes += now;
         }
-        return Math.max(0, now - before);
     }
 
-    /** Returns the bytes that it had. */
-    long forget(RangeState state) {
+    void forget(RangeState state) {
         Use use = uses.remove(state);
-        long had = use == null ? 0 : use.bytes();
-        bytes -= had;
-        return had;
+        bytes -= use == null ? 0 : use.bytes();
     }
 
-    /** Null if there is room. The present page's ranges stay, or a busy one would be saved and read for each write. */
+    /** Null if there is room, or if all that may leave have been used since that commit. */
     @Nullable
-    RangeState nextToLeave(long presentPage) {
+    RangeState nextToLeave(long commit, Predicate<RangeState> mayLeave) {
         if (bytes <= bytesMax) {
             return null;
         }
-        Map.Entry<RangeState, Use> oldest = uses.firstEntry();
-        return oldest.getValue().page() == presentPage ? null : oldest.getKey();
+        return uses.entrySet().stream()
+                .takeWhile(use -> use.getValue().commit() <= commit)
+                .map(Map.Entry::getKey)
+                .filter(mayLeave)
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -14,7 +14,16 @@ final class ReplyRoom {
     private static final Response DROPPED = new Response.Failure(
             ErrorCode.UNKNOWN, "the write was applied, but too many large values were being returned at once");
 
+    /** Beyond this, a node has more writers only if it has more heap. */
+    private static final int SHARES_MAX = 3;
+
+    private final long bytesMax;
     private long bytes;
+
+    ReplyRoom(int writers) {
+        bytesMax = BYTES_MAX / Math.min(writers, SHARES_MAX);
+    }
+
     private long versionBytes;
 
     /** A few bytes of entry can also write megabytes, by giving a value a deadline or appending to it. */
@@ -29,7 +38,8 @@ final class ReplyRoom {
 
     /** The outcome if there is still room for it, and otherwise a failure that says that it was lost. */
     Response admit(Outcome outcome) {
+        boolean isFirst = bytes == 0;
         bytes += Receipt.replyBytes(outcome);
-        return bytes <= BYTES_MAX ? outcome.toResponse() : DROPPED;
+        return isFirst || bytes <= bytesMax ? outcome.toResponse() : DROPPED;
     }
 }

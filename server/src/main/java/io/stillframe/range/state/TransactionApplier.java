@@ -38,14 +38,14 @@ final class TransactionApplier {
     }
 
     private final RangeState state;
-    private final Journal journal;
+    private final JournalPage journal;
     private final Evaluation evaluation;
     private final Function<Write, Trial> tryOut;
     private final Consumer<Version> put;
 
     TransactionApplier(
             RangeState state,
-            Journal journal,
+            JournalPage journal,
             Evaluation evaluation,
             Function<Write, Trial> tryOut,
             Consumer<Version> put) {
