@@ -64,6 +64,12 @@ final class ManualRuntime implements Environment, Loop {
         return this;
     }
 
+    /** So that flushes which fall behind are cut into parts. */
+    @Override
+    public int rangeLoops() {
+        return 3;
+    }
+
     @Override
     public NodeMemory memory() {
         return memory;
