@@ -1,7 +1,6 @@
 package io.stillframe.wal;
 
 import io.stillframe.runtime.Loop;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +10,6 @@ import java.util.List;
  * own starts and ends batches. Its lock also guards the segments.
  */
 final class GroupCommit {
-    private static final int BUFFER_BYTES_MIN = 4 << 10;
-    private static final int BUFFER_BYTES_KEPT_MAX = 4 << 20;
 
     /**
      * Damage to the very last batch looks like a torn write, so a log that falls idle ends with an empty batch. One bad
@@ -26,8 +23,9 @@ final class GroupCommit {
     private final LogSegments segments;
     private final SyncedEnd syncedEnd;
     private final Listener listener;
-    private ByteBuffer pending = newBuffer();
-    private ByteBuffer idle = newBuffer();
+    private final BatchBuffer buffer = new BatchBuffer();
+    private List<LogRecord> pending = new ArrayList<>();
+    private int pendingBytes = BatchHeader.BYTES;
     private List<Runnable> waiting = new ArrayList<>();
     private long pendingLocation;
     private long durableEnd;
@@ -82,13 +80,9 @@ final class GroupCommit {
 
     /** Adds a record of the log's own, and returns its location. */
     synchronized long add(LogRecord record) {
-        int bytes = record.storedBytes();
-        if (pending.remaining() < bytes) {
-            int capacity = Math.addExact(pending.position(), Math.max(bytes, pending.position()));
-            pending = ByteBuffer.allocate(capacity).put(pending.flip());
-        }
-        long location = pendingLocation + pending.position();
-        record.writeTo(pending);
+        long location = pendingLocation + pendingBytes;
+        pendingBytes = Math.addExact(pendingBytes, record.storedBytes());
+        pending.add(record);
         return location;
     }
 
@@ -125,11 +119,11 @@ final class GroupCommit {
 
     /** The location after the last record added. */
     synchronized long end() {
-        return hasRecords() ? pendingLocation + pending.position() : pendingLocation;
+        return hasRecords() ? pendingLocation + pendingBytes : pendingLocation;
     }
 
     private boolean hasRecords() {
-        return pending.position() > BatchHeader.BYTES;
+        return !pending.isEmpty();
     }
 
     private void startBatch() {
@@ -151,35 +145,34 @@ final class GroupCommit {
     }
 
     private void write(List<Runnable> callbacks) {
-        ByteBuffer batch = pending.flip();
+        List<LogRecord> records = pending;
+        int bytes = pendingBytes;
         long location = pendingLocation;
         long batchChanges = changes;
         long batchKeptFrom = keptFrom;
-        pending = idle;
-        pendingLocation += batch.limit();
+        pending = new ArrayList<>(records.size());
+        pendingBytes = BatchHeader.BYTES;
+        pendingLocation += bytes;
         long end = pendingLocation;
         boolean recordEnd = recordingEnd;
-        boolean recordStart = confirmationDue && batch.limit() == BatchHeader.BYTES;
+        boolean recordStart = confirmationDue && records.isEmpty();
         confirmationDue = false;
-        LogSegment segment = segments.forBatch(location, batch.limit());
+        LogSegment segment = segments.forBatch(location, bytes);
         threads.write(() -> {
-            segment.write(batch, location, batchChanges, batchKeptFrom);
+            segment.write(buffer.fill(records, bytes), location, batchChanges, batchKeptFrom);
             if (recordEnd) {
                 syncedEnd.moveTo(end);
             } else if (recordStart) {
                 syncedEnd.moveTo(location);
             }
-            return () -> onWritten(batch, batchChanges, callbacks);
+            return () -> onWritten(batchChanges, callbacks);
         });
     }
 
-    private void onWritten(ByteBuffer batch, long batchChanges, List<Runnable> callbacks) {
+    private void onWritten(long batchChanges, List<Runnable> callbacks) {
         synchronized (this) {
             durableEnd = pendingLocation;
             durableChanges = batchChanges;
-            idle = batch.capacity() > BUFFER_BYTES_KEPT_MAX
-                    ? newBuffer()
-                    : batch.clear().position(BatchHeader.BYTES);
         }
         listener.afterBatch();
         finish(callbacks);
@@ -207,9 +200,5 @@ final class GroupCommit {
         confirmationDue = true;
         headerWanted = true;
         syncOnStrand(() -> {});
-    }
-
-    private static ByteBuffer newBuffer() {
-        return ByteBuffer.allocate(BUFFER_BYTES_MIN).position(BatchHeader.BYTES);
     }
 }
