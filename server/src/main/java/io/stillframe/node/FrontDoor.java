@@ -96,7 +96,7 @@ final class FrontDoor {
         return new WriteTrace(loop::nanoTime, arrivalNanos, (trace, response) -> {
             reply.accept(response);
             if (response instanceof Response.Written) {
-                networkLoop.execute(() -> onAnswered(trace));
+                LoopThread.afterThisTurn(() -> networkLoop.execute(() -> onAnswered(trace)));
             }
         });
     }

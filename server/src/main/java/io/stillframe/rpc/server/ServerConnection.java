@@ -44,6 +44,7 @@ final class ServerConnection implements Network.Receiver {
     private final RpcServer server;
     private final Connection connection;
     private final Backlogs.Parts backlogs;
+    private final Responder ownLoop = new Responder();
     private volatile Phase phase = Phase.GREETING;
     private boolean counted;
 
@@ -177,7 +178,7 @@ final class ServerConnection implements Network.Receiver {
                 if (frame.length > Limits.ORDINARY_KEYS_MAX && Codec.isLargeRequest(in.copy())) {
                     onLargeRequest(id, in, cost);
                 } else {
-                    onRequest(id, Frames.readRequest(in), Runnable::run);
+                    onRequest(id, Frames.readRequest(in), ownLoop);
                 }
             }
             case CALL -> onCall(in, ByteReader::readRest, cost, () -> {});
