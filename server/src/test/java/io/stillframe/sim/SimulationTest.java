@@ -2,6 +2,7 @@ package io.stillframe.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -15,11 +16,13 @@ class SimulationTest {
     @ParameterizedTest
     @EnumSource
     void aSeedAlwaysGivesTheSameRun(Scenario scenario) {
-        for (long seed = 1; seed <= 3; seed++) {
-            long hash = scenario.run(seed).traceHash();
-            assertThat(scenario.run(seed).traceHash()).isEqualTo(hash);
-            assertThat(scenario.run(seed + 1).traceHash()).isNotEqualTo(hash);
-        }
+        List<Long> hashes = LongStream.of(1, 2, 3, 4, 1, 2, 3)
+                .parallel()
+                .mapToObj(seed -> scenario.run(seed).traceHash())
+                .toList();
+
+        assertThat(hashes.subList(4, 7)).isEqualTo(hashes.subList(0, 3));
+        assertThat(hashes.subList(0, 4)).doesNotHaveDuplicates();
     }
 
     @Test
