@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.DataFiles;
@@ -43,8 +45,8 @@ final class LiveKeys implements VersionSource {
     private boolean peeked;
     private @Nullable RuntimeException failure;
 
-    /** The reader of the backup that has one version of each key, if the chain starts with such a one. */
-    private @Nullable VersionSource full;
+    /** Of the backup that has one version of each key, while it has keys left. Most come from it, so it is not in the queue. */
+    private @Nullable Head full;
 
     /** The restores that run at the chain's time count for nothing. They are in key order, and do not overlap. */
     LiveKeys(DataFiles files, Chain chain, Span span, List<RunningRestore> restores, Fetching fetching) {
@@ -96,8 +98,8 @@ final class LiveKeys implements VersionSource {
     public void offerTo(Predicate<VersionView> taker) {
         while (hasNext() && taker.test(newest)) {
             peeked = false;
-            if (!heads.isEmpty() && heads.element().backup() == full) {
-                offerUnchanged(heads.remove().backup(), taker);
+            if (full != null) {
+                offerUnchanged(full.backup(), taker);
             }
         }
     }
@@ -110,7 +112,7 @@ final class LiveKeys implements VersionSource {
                     && isLive(version)
                     && version.timestamp() <= asOf
                     && taker.test(version));
-            enqueue(backup);
+            full = headOf(backup);
         } catch (RuntimeException e) {
             failure = e;
             throw e;
@@ -143,12 +145,12 @@ final class LiveKeys implements VersionSource {
     }
 
     private boolean hasKeysLeft() {
-        while (heads.isEmpty() && parts.hasNext()) {
+        while (full == null && heads.isEmpty() && parts.hasNext()) {
             Part part = parts.next();
             asOf = part.asOf();
             open(part.span());
         }
-        return !heads.isEmpty();
+        return full != null || !heads.isEmpty();
     }
 
     private void open(Span span) {
@@ -157,28 +159,47 @@ final class LiveKeys implements VersionSource {
         List<VersionSource> readers = new ArrayList<>();
         for (Manifest backup : chain.backups()) {
             readers.add(new BackupReader(files, backup, span, shares.next(), fetching.executor()));
-            full = backup.kind() == Kind.FULL ? readers.getLast() : full;
         }
         // Only now, since this waits for each.
+        if (chain.backups().getFirst().kind() == Kind.FULL) {
+            full = headOf(readers.removeFirst());
+        }
         readers.forEach(this::enqueue);
     }
 
     private void mergeNextKey() {
-        newest.copyKey(heads.element().key());
-        do {
+        Head first = heads.peek();
+        if (first == null || (full != null && full.key().compareKey(first.key()) < 0)) {
+            first = requireNonNull(full);
+        }
+        newest.copyKey(first.key());
+        while (full != null && full.key().compareKey(newest) == 0) {
+            takeFrom(full.backup());
+            full = headOf(full.backup());
+        }
+        while (!heads.isEmpty() && heads.element().key().compareKey(newest) == 0) {
             VersionSource backup = heads.remove().backup();
-            VersionView version = backup.take();
-            if (version.timestamp() <= asOf && version.timestamp() > newest.timestamp()) {
-                newest.copy(version);
-            }
+            takeFrom(backup);
             enqueue(backup);
-        } while (!heads.isEmpty() && heads.element().key().compareKey(newest) == 0);
+        }
+    }
+
+    private void takeFrom(VersionSource backup) {
+        VersionView version = backup.take();
+        if (version.timestamp() <= asOf && version.timestamp() > newest.timestamp()) {
+            newest.copy(version);
+        }
     }
 
     private void enqueue(VersionSource backup) {
-        VersionView key = backup.peek();
-        if (key != null) {
-            heads.add(new Head(key, backup));
+        Head head = headOf(backup);
+        if (head != null) {
+            heads.add(head);
         }
+    }
+
+    private static @Nullable Head headOf(VersionSource backup) {
+        VersionView key = backup.peek();
+        return key == null ? null : new Head(key, backup);
     }
 }
