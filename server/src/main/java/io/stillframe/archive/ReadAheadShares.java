@@ -22,6 +22,9 @@ public final class ReadAheadShares {
     /** Given the memory, no request is smaller, unless its section ends. */
     private static final int FETCH_BYTES_MIN = 1 << 20;
 
+    /** Requests may be this small, if that lets them all be early. */
+    private static final int EARLY_FETCH_BYTES_MIN = 512 << 10;
+
     private ReadAheadShares() {}
 
     /** What a reader gets if it names no amount. A long chain gets up to twice as much, or each request would be one block. */
@@ -41,8 +44,10 @@ public final class ReadAheadShares {
                 .toArray();
         double sum = Arrays.stream(roots).sum();
         double largest = Arrays.stream(roots).max().orElse(1);
+        long ifAllEarly = (bytes / 2 - FETCH_BYTES_MAX) / Math.max(1, roots.length - 1);
+        long least = ifAllEarly < EARLY_FETCH_BYTES_MIN ? FETCH_BYTES_MIN : Math.min(ifAllEarly, FETCH_BYTES_MIN);
         int[] sizes = Arrays.stream(roots)
-                .mapToInt(root -> (int) Math.max(FETCH_BYTES_MIN, FETCH_BYTES_MAX * root / largest))
+                .mapToInt(root -> (int) Math.max((double) least, FETCH_BYTES_MAX * root / largest))
                 .toArray();
         if (totalOf(sizes) > bytes) {
             Arrays.setAll(sizes, i -> (int) Math.min(sizes[i], bytes * roots[i] / sum));
@@ -50,7 +55,7 @@ public final class ReadAheadShares {
         long spare = bytes - totalOf(sizes);
         List<ReadAhead> shares = new ArrayList<>();
         for (int size : sizes) {
-            boolean early = size >= FETCH_BYTES_MIN && size <= spare;
+            boolean early = size >= least && size <= spare;
             spare -= early ? size : 0;
             shares.add(new ReadAhead(size, early));
         }

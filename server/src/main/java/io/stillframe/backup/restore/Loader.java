@@ -40,8 +40,11 @@ public final class Loader {
     /** A lane mostly waits for its replicas' disks, so it takes this many to keep a few cores busy. */
     private static final int LANES_MAX = 12;
 
-    /** A long chain gives up lanes, down to this many, for larger requests. */
-    private static final int LANES_OF_A_CHAIN = 6;
+    /** Lanes are given up, down to this many, for requests that are large and early. */
+    private static final int LANES_MIN = 3;
+
+    /** Such a lane does nothing while it waits for a commit. */
+    private static final int LANES_THROUGH_LOG_MIN = 6;
 
     /** Of rows. It bounds a lane's memory, and how long its bytes hold up other calls to the same node. */
     private static final int STEP_BYTES_MIN = 1 << 20;
@@ -195,24 +198,33 @@ public final class Loader {
     }
 
     private int lanes(Work.FromCollection work) {
-        long wanted = ReadAheadShares.bytesWanted(work.chain().size()) - ReadAheadShares.bytesWanted(1);
-        return Math.clamp(
-                (long) (memory.limitBytes() * SHARE_OF_MEMORY) / Math.max(1, wanted / 2), LANES_OF_A_CHAIN, LANES_MAX);
+        long room = (long) (memory.limitBytes() * SHARE_OF_MEMORY);
+        long ahead = ReadAheadShares.bytesWanted(work.chain().size());
+        if (work instanceof Work.Load) {
+            return Math.clamp(room / (fixedBytes(work) + STEP_BYTES_MAX + ahead), LANES_MIN, LANES_MAX);
+        }
+        long forIncrementals = (ahead - ReadAheadShares.bytesWanted(1)) / 2;
+        return Math.clamp(room / Math.max(1, forIncrementals), LANES_THROUGH_LOG_MIN, LANES_MAX);
     }
 
     private long roomOfALane(Work.FromCollection work) {
         return (long) (memory.limitBytes() * SHARE_OF_MEMORY) / lanes(work);
     }
 
-    /** Only parcels have large steps. A chain gains more from reading ahead, so it comes first. */
+    /** Only parcels have large steps. */
     private int stepBytes(Work.FromCollection work) {
-        long spare =
-                roomOfALane(work) - ReadAheadShares.bytesWanted(work.chain().size()) / 2;
+        long spare = roomOfALane(work)
+                - fixedBytes(work)
+                - ReadAheadShares.bytesLeast(work.chain().size());
         return work instanceof Work.Load ? Math.clamp(spare, STEP_BYTES_MIN, STEP_BYTES_MAX) : STEP_BYTES_MIN;
     }
 
     private long laneBytes(Work.FromCollection work, long readAheadBytes) {
-        return LANE_BYTES + stepBytes(work) + readAheadBytes + work.chain().size() * LANE_BYTES_PER_BACKUP;
+        return fixedBytes(work) + stepBytes(work) + readAheadBytes;
+    }
+
+    private static long fixedBytes(Work.FromCollection work) {
+        return LANE_BYTES + work.chain().size() * LANE_BYTES_PER_BACKUP;
     }
 
     private Worker fromCollection(

@@ -12,6 +12,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.range.ParcelPost.Waybill;
 import io.stillframe.runtime.Futures;
@@ -23,7 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Packs rows into parcels, once for all replicas, and sends each part as soon as it is packed. It is of no use after a
+ * Packs rows into parcels, once for all replicas. Each part is on its way while the next is packed. It is of no use after a
  * step has failed.
  */
 final class ParcelFeed implements Feed {
@@ -52,6 +53,12 @@ final class ParcelFeed implements Feed {
 
     private int sentBytes;
 
+    /** The last part, until its replicas have it. If it ends a parcel, until that is committed. */
+    private CompletableFuture<?> underWay = CompletableFuture.allOf();
+
+    /** What has been committed since the last step ended. */
+    private Totals unreported = Totals.NONE;
+
     private record Shipment(ParcelPost.Delivery delivery, Waybill waybill, Packing packing, long startNanos) {}
 
     ParcelFeed(
@@ -66,9 +73,17 @@ final class ParcelFeed implements Feed {
     @Override
     public CompletableFuture<Step> next(int bytes) {
         if (rows == null) {
-            return blocking.run(this::open).thenApply(_ -> advance(0, Totals.NONE));
+            return blocking.run(this::open).thenApply(_ -> endStep(0));
         }
-        Shipment open = shipment != null ? shipment : begin(requireNonNull(upcoming));
+        Shipment open;
+        try {
+            open = shipment != null ? shipment : begin(requireNonNull(upcoming));
+        } catch (StillframeException refusal) {
+            // Whoever takes over must first hear of the last parcel, or it would send those rows again.
+            return underWay.thenCompose(_ -> unreported.versions() > 0
+                    ? CompletableFuture.completedFuture(endStep(0))
+                    : CompletableFuture.failedFuture(refusal));
+        }
         shipment = open;
         ByteBuffer room = part != null ? part : courier.post().buffers().take(partBytes(bytes));
         part = room;
@@ -123,28 +138,36 @@ final class ParcelFeed implements Feed {
 
     private CompletableFuture<Step> send(Shipment open, ByteBuffer room, long movedBytes) {
         Parcel parcel = open.packing.finished();
-        Step uncommitted = new Step(movedBytes, Totals.NONE, rest.start());
         if (parcel == null && room.hasRemaining()) {
-            return CompletableFuture.completedFuture(uncommitted);
+            return CompletableFuture.completedFuture(endStep(movedBytes));
         }
         StoreParcel call = new StoreParcel(open.waybill, sentBytes, parcel != null, room.flip());
         sentBytes += room.remaining();
         part = null;
-        CompletableFuture<?> stored = courier.store(open.delivery.holders(), call)
+        CompletableFuture<?> earlier = underWay;
+        underWay = earlier.thenCompose(_ -> courier.store(open.delivery.holders(), call))
                 .thenRun(() -> courier.post().buffers().giveBack(room));
-        if (parcel == null) {
-            return stored.thenApply(_ -> uncommitted);
+        if (parcel != null) {
+            Key next = upcoming;
+            shipment = null;
+            underWay = underWay.thenCompose(_ -> courier.ingest(open.waybill, parcel, open.delivery.absent()))
+                    .thenRun(() -> onCommitted(open.packing.totals(), next));
         }
-        return stored.thenCompose(_ -> courier.ingest(open.waybill, parcel, open.delivery.absent()))
-                .thenApply(_ -> advance(movedBytes, open.packing.totals()));
+        return (hasSentAll() ? underWay : earlier).thenApply(_ -> endStep(movedBytes));
     }
 
-    private Step advance(long movedBytes, Totals committed) {
-        shipment = null;
-        if (upcoming == null) {
-            return new Step(movedBytes, committed, null);
-        }
-        rest = rest.withStart(upcoming);
-        return new Step(movedBytes, committed, rest.start());
+    private boolean hasSentAll() {
+        return upcoming == null && shipment == null;
+    }
+
+    private void onCommitted(Totals committed, @Nullable Key next) {
+        unreported = unreported.plus(committed);
+        rest = next == null ? rest : rest.withStart(next);
+    }
+
+    private Step endStep(long movedBytes) {
+        Step step = new Step(movedBytes, unreported, hasSentAll() ? null : rest.start());
+        unreported = Totals.NONE;
+        return step;
     }
 }
