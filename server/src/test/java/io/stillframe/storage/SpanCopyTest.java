@@ -240,7 +240,7 @@ class SpanCopyTest {
         try (Store.Snapshot snapshot = source.store.snapshot();
                 SpanCopy copy = snapshot.copy(span, LIMITS)) {
             do {
-                pieces.add(copy.next());
+                pieces.add(copy.next(LIMITS.scannedBytes()));
             } while (!(pieces.getLast() instanceof CopyPiece.OfRows rows && rows.last()));
         }
         return pieces;

@@ -42,6 +42,11 @@ public final class CopyPace {
         }
     }
 
+    /** A size between these. A loop that serves requests handles each part, so it is the least while they come first. */
+    int partBytes(int least, int most) {
+        return flow.isGivingWay() ? least : Math.max(least, flow.stepBytes(most));
+    }
+
     /** Runs the step once the earlier ones are paid for. Call it on the loop. */
     void inTurn(long bytes, Runnable action) {
         waiting.add(new Step(bytes, action));

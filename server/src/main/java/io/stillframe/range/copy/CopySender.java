@@ -58,6 +58,9 @@ public final class CopySender {
     /** A part with a large value is also held as a row, as a block and in the file being packed. */
     private static final long COPIES_OF_A_PART = 4;
 
+    /** Each part wakes eight threads in turn, and the next waits for that. */
+    private static final int FILE_PART_BYTES_MAX = 2 << 20;
+
     static final long LEAST_BYTES_PER_SECOND = 64 << 20;
 
     private static final Knob RESEND = Knob.time("resend of a part", Duration.ofSeconds(1));
@@ -160,6 +163,13 @@ public final class CopySender {
                 report(wish, 0);
             }
         }
+    }
+
+    /** Any thread may call this. */
+    private int filePartBytes() {
+        int least = CopySource.PART.scannedBytes();
+        long room = budget.limitBytes() / node.valueOf(SENDING_MAX) / COPY_BYTES * least;
+        return pace.partBytes(least, Math.clamp(room, least, FILE_PART_BYTES_MAX));
     }
 
     private long sending() {
@@ -301,7 +311,7 @@ public final class CopySender {
         /** Runs off the loop. */
         private void read(CopySource from) {
             try {
-                CopySource.Part part = damage.<CopySource.@Nullable Part>read(from::nextPart);
+                CopySource.Part part = damage.<CopySource.@Nullable Part>read(() -> from.nextPart(filePartBytes()));
                 if (part != null) {
                     node.loop().execute(() -> sendInTurn(part));
                 }

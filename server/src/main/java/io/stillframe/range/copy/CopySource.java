@@ -72,7 +72,7 @@ final class CopySource implements AutoCloseable {
     }
 
     /** Null once it is closed. */
-    synchronized @Nullable Part nextPart() {
+    synchronized @Nullable Part nextPart(int filePartBytes) {
         if (closed) {
             return null;
         }
@@ -81,7 +81,7 @@ final class CopySource implements AutoCloseable {
             byte[] bytes = receipts.remove();
             return new Part(new CopyReceipts(range.id(), offer.copyId(), parts, bytes), bytes.length);
         }
-        CopyPiece piece = range.holdsKeys() ? nextKeys() : nextMetaRows();
+        CopyPiece piece = range.holdsKeys() ? nextKeys(filePartBytes) : nextMetaRows();
         CopyStep message = switch (piece) {
             case CopyPiece.OfRows rows -> new CopyPart(range.id(), offer.copyId(), parts, rows.versions(), rows.last());
             case CopyPiece.OfFile file ->
@@ -90,11 +90,11 @@ final class CopySource implements AutoCloseable {
         return new Part(message, piece.rowBytes());
     }
 
-    private CopyPiece nextKeys() {
+    private CopyPiece nextKeys(int filePartBytes) {
         if (keys == null) {
             keys = snapshot.copy(range.span(), PART);
         }
-        return keys.next();
+        return keys.next(filePartBytes);
     }
 
     private CopyPiece nextMetaRows() {

@@ -39,7 +39,7 @@ public final class SpanCopy implements AutoCloseable {
     }
 
     /** Waits for the disk. Call it until it has given the last piece. */
-    public CopyPiece next() {
+    public CopyPiece next(int filePartBytes) {
         while (file == null) {
             switch (steps.element()) {
                 case CopyPlan.Ship ship -> {
@@ -60,7 +60,7 @@ public final class SpanCopy implements AutoCloseable {
                 }
             }
         }
-        FileParts.Part part = file.next(limits.scannedBytes());
+        FileParts.Part part = file.next(filePartBytes);
         if (part.finished() != null) {
             file = null;
         }
