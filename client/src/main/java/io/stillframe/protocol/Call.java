@@ -14,7 +14,7 @@ public interface Call<R> {
     /**
      * A call with bytes that travel after its JSON, as they are. Its record must keep them out of the JSON. They are not
      * copied first, so they must not change before the call has succeeded, or ever if it fails. Its handler must not use
-     * them once it has succeeded.
+     * them once it has answered.
      */
     interface WithCargo<R> extends Call<R> {
         ByteBuffer cargo();

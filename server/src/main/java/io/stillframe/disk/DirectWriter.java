@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class DirectWriter implements AutoCloseable {
     private static final int BLOCK_BYTES = 4096;
 
-    /** Reads wait behind a write on the disk, so a long one is made in pieces. */
+    /** Of bytes that have to be copied first. */
     private static final int WRITE_BYTES_MAX = 512 << 10;
 
     private static final MethodHandle WRITE = LibC.function(
@@ -100,9 +100,7 @@ public final class DirectWriter implements AutoCloseable {
             return 0;
         }
         int whole = part.remaining() - part.remaining() % BLOCK_BYTES;
-        for (int done = 0; done < whole; done += WRITE_BYTES_MAX) {
-            write(part.slice(part.position() + done, Math.min(WRITE_BYTES_MAX, whole - done)));
-        }
+        write(part.slice(part.position(), whole));
         return whole;
     }
 

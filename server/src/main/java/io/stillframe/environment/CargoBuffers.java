@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -12,11 +13,11 @@ import java.util.stream.Stream;
  * would be copied for each of them. Any thread may call, and callers charge their own budgets.
  *
  * <p>Giving a buffer back is optional, so after a failure, when a socket may still be reading it, it is simply dropped.
- * The collector frees those, and the idle ones.
+ * The collector frees those, and the idle ones. If it is slow to, further buffers come from the heap.
  */
 public final class CargoBuffers {
-    /** What direct writes need. */
-    private static final int ALIGNMENT = 4096;
+    /** About the restores' share of the heap. */
+    private static final int HEAP_BYTES_PER_DIRECT_BYTE = 16;
 
     /** By the logarithm of their capacity. The last one in is the likeliest to be in the processor's cache. */
     private final List<Deque<WeakReference<ByteBuffer>>> idle = Stream.<Deque<WeakReference<ByteBuffer>>>generate(
@@ -24,9 +25,12 @@ public final class CargoBuffers {
             .limit(Integer.SIZE)
             .toList();
 
+    private final AtomicLong directBytesLeft =
+            new AtomicLong(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_DIRECT_BYTE);
+
     /** A buffer with exactly this many bytes remaining, whose contents are undefined. */
     public ByteBuffer take(int bytes) {
-        int logarithm = logarithmOf(Math.max(bytes, ALIGNMENT));
+        int logarithm = logarithmOf(Math.max(bytes, AlignedMemory.PAGE_BYTES));
         Deque<WeakReference<ByteBuffer>> ofSize = idle.get(logarithm);
         for (var kept = ofSize.poll(); kept != null; kept = ofSize.poll()) {
             ByteBuffer buffer = kept.get();
@@ -35,14 +39,20 @@ public final class CargoBuffers {
             }
         }
         int capacity = 1 << logarithm;
-        return ByteBuffer.allocateDirect(capacity + ALIGNMENT - 1)
-                .alignedSlice(ALIGNMENT)
-                .limit(bytes);
+        Runnable uncount = () -> directBytesLeft.addAndGet(capacity);
+        ByteBuffer direct = directBytesLeft.addAndGet(-capacity) < 0 ? null : AlignedMemory.allocate(capacity, uncount);
+        if (direct == null) {
+            uncount.run();
+            return ByteBuffer.allocate(bytes);
+        }
+        return direct.limit(bytes);
     }
 
     /** For the very buffer that {@link #take} gave, once nothing uses it or any slice of it. */
     public void giveBack(ByteBuffer buffer) {
-        idle.get(logarithmOf(buffer.capacity())).push(new WeakReference<>(buffer));
+        if (buffer.isDirect()) {
+            idle.get(logarithmOf(buffer.capacity())).push(new WeakReference<>(buffer));
+        }
     }
 
     private static int logarithmOf(int bytes) {

@@ -94,9 +94,13 @@ final class ServerConnection implements Network.Receiver {
         return phase != Phase.PEER_FRAMES;
     }
 
-    /** A node's cargo goes into memory that is used again as soon as its call has succeeded. */
+    /** A peer's frame goes straight into its array. A node's cargo goes into memory that is used again as soon as its call has ended. */
     @Override
     public Network.@Nullable Tail tailOf(byte[] start, int frameBytes) {
+        if (phase == Phase.PEER_FRAMES) {
+            byte[] frame = new byte[frameBytes];
+            return new Network.Tail(ByteBuffer.wrap(frame), _ -> onFrame(frame));
+        }
         boolean fromNode = phase == Phase.REQUESTS && !counted && connection.peerRole() == Role.NODE;
         int bytes = fromNode ? Frames.cargoBytes(start, frameBytes) : 0;
         if (bytes <= 0) {
@@ -245,25 +249,24 @@ final class ServerConnection implements Network.Receiver {
         return size;
     }
 
-    private void onCall(ByteReader in, Function<ByteReader, ByteBuffer> readCargo, long cost, Runnable onSuccess) {
+    private void onCall(ByteReader in, Function<ByteReader, ByteBuffer> readCargo, long cost, Runnable onEnd) {
         long id = in.readVarint();
         String name = in.readString();
         byte[] json = in.readBytes();
         ByteBuffer cargo = readCargo.apply(in);
         Backlog.Part backlog = cargo.hasRemaining() ? backlogs.cargo : backlogs.calls;
         if (!admit(id, backlog, cost)) {
+            onEnd.run();
             return;
         }
         Futures.attempt(() -> server.answer(connection.peerRole(), name, json, cargo)
                         .thenApply(reply -> Frames.reply(id, server.self.now(), reply)))
                 .whenComplete((frame, failure) -> {
                     backlog.finish(cost);
+                    onEnd.run();
                     if (failure != null) {
                         fail(id, name, Futures.unwrap(failure));
-                        return;
-                    }
-                    onSuccess.run();
-                    if (!connection.send(frame)) {
+                    } else if (!connection.send(frame)) {
                         respondOrClose(id, undelivered(frame, true));
                     }
                 });
