@@ -66,7 +66,10 @@ final class Slicer {
                 CATALOGS_BYTES_MAX / chain.backups().size());
         List<Weights> opening = new ArrayList<>();
         for (Manifest backup : chain.backups()) {
-            long grainBytes = mayOpenFiles ? (long) (sliceBytes * chain.shareOf(backup) / 2) : Long.MAX_VALUE;
+            // One section of each small backup may add up to a slice, or the index of every one would be fetched.
+            double grain =
+                    Math.max(chain.shareOf(backup) / 2, 1.0 / (chain.backups().size() + 1));
+            long grainBytes = mayOpenFiles ? (long) (sliceBytes * grain) : Long.MAX_VALUE;
             int fetchBytes = Math.max(catalogBytes, (int) (DataFiles.READ_AHEAD_BYTES_MAX * chain.shareOf(backup)));
             opening.add(
                     new Weights(files.of(backup), PieceIndex.ahead(files, backup, span, fetchBytes), span, grainBytes));
