@@ -23,9 +23,6 @@ final class CopyPlan {
      */
     private static final double BOTTOM_SHARE_MIN = 0.85;
 
-    /** An oldest run with this share of the span is a layer by itself. Merging it would mean packing all of it again. */
-    private static final double OWN_LAYER_SHARE_MIN = 0.5;
-
     /** A file goes unchanged if the span has this share of it. The rest is dead weight on the receiver's disk. */
     private static final double SHIPPED_SHARE_MIN = 0.75;
 
@@ -62,7 +59,7 @@ final class CopyPlan {
 
     /** Call it once. */
     List<Step> steps() {
-        int firstOfTop = runsStandAlone() ? addOldLayers() : 0;
+        int firstOfTop = runsStandAlone() ? addBottom() : 0;
         Supplier<RowSource> top = () -> layers.allRowsFrom(firstOfTop, interval, Access.BULK);
         if (bytesFrom(firstOfTop) >= fileBytesMin) {
             steps.add(new Pack(top));
@@ -80,8 +77,8 @@ final class CopyPlan {
                 .noneMatch(interval.span()::overlaps);
     }
 
-    /** Adds the lower layers, unless they would be too small for a file, and gives the number of their runs. */
-    private int addOldLayers() {
+    /** Adds the lower layer, unless it would be too small for a file, and gives the number of its runs. */
+    private int addBottom() {
         double wantedBytes = BOTTOM_SHARE_MIN * bytesFrom(0);
         int count = 0;
         long bytes = 0;
@@ -91,17 +88,7 @@ final class CopyPlan {
         if (bytes < fileBytesMin) {
             return 0;
         }
-        long oldestBytes = runs.getFirst().estimateBytes(interval);
-        if (oldestBytes < OWN_LAYER_SHARE_MIN * bytesFrom(0) || bytes - oldestBytes < fileBytesMin) {
-            addLayer(runs.subList(0, count));
-        } else {
-            addLayer(runs.subList(0, 1));
-            addLayer(runs.subList(1, count));
-        }
-        return count;
-    }
-
-    private void addLayer(List<Run> bottom) {
+        List<Run> bottom = runs.subList(0, count);
         Cursor done = interval.start();
         for (Slice slice : slicesToShip(bottom)) {
             addPack(bottom, new Interval(done, slice.interval().start()));
@@ -109,6 +96,7 @@ final class CopyPlan {
             done = slice.interval().end();
         }
         addPack(bottom, new Interval(done, interval.end()));
+        return count;
     }
 
     /** In order. None shares a key with another of the runs. */
