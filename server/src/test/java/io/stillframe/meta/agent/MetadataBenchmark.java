@@ -1,5 +1,9 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Join;
@@ -18,6 +22,7 @@ import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -34,10 +40,11 @@ import java.util.stream.Stream;
 
 /** Measures a metadata group of real processes in a large cluster of {@link StandIn}s. {@code bench/metadata} runs it. */
 public final class MetadataBenchmark {
-    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
     private static final Duration SPLIT_PAUSE = Duration.ofMillis(100);
     private static final Duration STATUS_PAUSE = Duration.ofMillis(500);
     private static final int LOOPS = 3;
+    private static final int FULLS = 4;
     private static final int JOINS_AT_ONCE = 16;
     private static final int COPYSETS_PER_NODE = 3;
     private static final int CHANGES_PER_NODE_SECOND = 5;
@@ -51,6 +58,7 @@ public final class MetadataBenchmark {
     private final SplittableRandom random = new SplittableRandom(1);
     private final TreeMap<String, ProcessHandle> realNodes = new TreeMap<>();
     private final List<StandIn> standIns = new ArrayList<>();
+    private final StandInExports exports = new StandInExports();
     private final int ranges;
 
     private MetadataBenchmark(int ranges) {
@@ -69,8 +77,14 @@ public final class MetadataBenchmark {
         try (NettyEnvironment _ = benchmark.environment) {
             benchmark.join(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[3]));
             benchmark.fill();
-            benchmark.measureSteady(each);
-            benchmark.measureFailover(each);
+            String backups = System.getProperty("backups");
+            if (backups == null) {
+                benchmark.measureSteady(each);
+                benchmark.measureFailover(each);
+            } else {
+                benchmark.measureFulls(backups, each);
+                benchmark.measureRounds(backups, each);
+            }
         }
     }
 
@@ -90,7 +104,8 @@ public final class MetadataBenchmark {
                     Loop loop = loops.get(standIns.size() % LOOPS);
                     Roster roster = rosters.computeIfAbsent(
                             loop, _ -> new Roster(joined.getValue().view(), _ -> {}));
-                    standIns.add(new StandIn(environment, loop, roster, digests, joined.getValue(), joined.getKey()));
+                    standIns.add(new StandIn(
+                            environment, loop, roster, digests, joined.getValue(), joined.getKey(), exports));
                 });
         await(status -> status.metaVoters().size() == realNodes.size() && status.underReplicatedRanges() == 0);
     }
@@ -129,6 +144,51 @@ public final class MetadataBenchmark {
         measureLoad("While balancing", duration);
         call(new Admin.SetSetting("placement.balance", "off"));
         measureLoad("Without balancing", duration);
+    }
+
+    private void measureFulls(String folder, Duration duration) {
+        call(new Admin.SetSetting("placement.balance", "off"));
+        exports.paced = true;
+        long startNanos = System.nanoTime();
+        CompletableFuture<List<JobInfo>> jobs = CompletableFuture.supplyAsync(() -> IntStream.rangeClosed(1, FULLS)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        FULLS,
+                        number -> call(new JobCalls.CreateBackup(
+                                number, folder + "/" + number, null, false, JobCalls.NEWEST, false))))
+                .toList());
+        awaitTrue(() -> jobs.isCompletedExceptionally() || exports.assignments.get() >= FULLS * standIns.size());
+        System.out.printf(
+                "%d fulls had given out as many shares as all nodes take after %.1f s%n",
+                FULLS, millisSince(startNanos) / 1000);
+        probe("Beside them", duration, _ -> {});
+        System.out.printf(
+                "%,d shares had made %,d checkpoints of %.1f MB after %.0f s%n",
+                exports.assignments.get(),
+                exports.checkpoints.get(),
+                exports.checkpointBytes.get() / 1e6,
+                millisSince(startNanos) / 1000);
+        jobs.join().forEach(job -> call(new JobCalls.CancelJob(job.job())));
+    }
+
+    /** Stand-ins do not say which ranges are quiet, so every range counts as changed. */
+    private void measureRounds(String folder, Duration duration) {
+        exports.paced = false;
+        long startNanos = System.nanoTime();
+        call(new ScheduleCalls.CreateSchedule(
+                1, folder + "/rounds", null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
+        awaitTrue(() -> schedule().lastSuccess() > 0);
+        System.out.printf("An empty full took %.1f s%n", millisSince(startNanos) / 1000);
+        DoubleSummaryStatistics lags = new DoubleSummaryStatistics();
+        time(
+                duration.multipliedBy(3),
+                STATUS_PAUSE,
+                () -> lags.accept(schedule().lagSeconds()));
+        System.out.printf("Continuous backup then lagged by %.1f to %.1f s%n", lags.getMin(), lags.getMax());
+    }
+
+    private ScheduleCalls.ScheduleInfo schedule() {
+        return call(new ScheduleCalls.ListSchedules()).schedules().getFirst();
     }
 
     private void measureLoad(String name, Duration duration) {
@@ -188,8 +248,12 @@ public final class MetadataBenchmark {
     }
 
     private void await(Predicate<Admin.Status> condition) {
+        awaitTrue(() -> condition.test(call(new Admin.GetStatus())));
+    }
+
+    private static void awaitTrue(BooleanSupplier condition) {
         long startNanos = System.nanoTime();
-        while (!condition.test(call(new Admin.GetStatus()))) {
+        while (!condition.getAsBoolean()) {
             if (millisSince(startNanos) > PATIENCE.toMillis()) {
                 throw new IllegalStateException("the cluster did not settle");
             }

@@ -1,5 +1,7 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.backup.work.WorkHost;
+import io.stillframe.backup.work.Worker;
 import io.stillframe.environment.Environment;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.DiskUse;
@@ -33,6 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -50,6 +53,7 @@ final class StandIn implements Self {
     private final AtomicLongArray digests;
     private final RandomGenerator random;
     private final RpcCaller caller;
+    private final RpcServer server;
     private final LeaderLink link;
     private final RangeNews news;
     private final Briefings briefings;
@@ -68,7 +72,8 @@ final class StandIn implements Self {
             Roster roster,
             AtomicLongArray digests,
             Join.Joined joined,
-            String address) {
+            String address,
+            Worker.Factory exports) {
         this.environment = environment;
         this.joined = joined;
         this.address = address;
@@ -81,8 +86,9 @@ final class StandIn implements Self {
         news = new RangeNews(nodeId(), random.nextLong());
         briefings = new Briefings(asCluster(), roster, link, news);
         dueNanos = loop.nanoTime();
-        new RpcServer(environment, this)
-                .onCall(Internal.Nudge.class, Role.NODE, loop, this::onNudge)
+        server = new RpcServer(environment, this);
+        new WorkHost(asCluster(), exports);
+        server.onCall(Internal.Nudge.class, Role.NODE, loop, this::onNudge)
                 .onCall(Internal.ChangeRange.class, Role.NODE, loop, this::change)
                 .listen(address);
         loop.repeat(TICK, this::tick);
@@ -212,6 +218,7 @@ final class StandIn implements Self {
                 : Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " is a stand-in");
     }
 
+    @SuppressWarnings("unchecked")
     private Cluster asCluster() {
         return (Cluster) Proxy.newProxyInstance(
                 Cluster.class.getClassLoader(),
@@ -221,6 +228,10 @@ final class StandIn implements Self {
                     case "loop" -> loop;
                     case "tuning" -> environment;
                     case "isUpgraded" -> roster.isUpgraded();
+                    case "handle" ->
+                        server.onCall((Class<Call<Object>>) with[0], (Role) with[1], loop, (Function<
+                                        Call<Object>, CompletableFuture<Object>>)
+                                with[2]);
                     case "call" -> call((int) with[0], (Call<?>) with[1], (Duration) with[2]);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
