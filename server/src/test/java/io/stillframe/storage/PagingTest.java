@@ -47,6 +47,26 @@ class PagingTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aDrainGetsAllButTheLastPackOfAPage(Kind kind) {
+        try (TestStore subject = new TestStore(kind)) {
+            List<Version> written = IntStream.range(0, 2000)
+                    .mapToObj(number ->
+                            new Version(key(number), 1, new byte[number % 300 == 0 ? 200_000 : random.nextInt(400)]))
+                    .toList();
+            subject.put(written);
+            List<Version> read = new ArrayList<>();
+
+            List<Page> pages = subject.pages(
+                    Selection.stateAt(1), new PageLimits(4 << 20, 10_000, pack -> pack.forEach(read::add)));
+
+            assertThat(pages).singleElement().matches(page -> page.packs().size() == 1);
+            read.addAll(TestStore.versions(pages));
+            assertThat(read).isEqualTo(written);
+        }
+    }
+
     @Test
     void aHotKeyInManyRunsDoesNotTakeAPageFarPastItsLimit() {
         try (TestStore subject = new TestStore(Kind.MEMORY)) {

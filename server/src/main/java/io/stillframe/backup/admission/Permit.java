@@ -8,6 +8,9 @@ import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.range.SealedData;
 import io.stillframe.runtime.Invariants;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A slot and the bytes for one page, and the only way for an export to read. It exists only while {@link Admission}
@@ -22,35 +25,54 @@ public final class Permit {
     private boolean spent;
     private long scannedBytes;
     private long savedBytes;
+    private @Nullable RuntimeException failureOfTaker;
 
     Permit(SealedData data, int budgetBytes) {
         this.data = data;
         this.budgetBytes = budgetBytes;
     }
 
-    /** Reads one page, as {@link SealedData#read} does. The snapshot is closed by the time this returns. */
-    public Page read(Cursor cursor, Key end, Selection selection) {
+    /**
+     * Reads one page, as {@link SealedData#read} does, and gives its packs to the taker, which must not keep them. It may have
+     * had some if this fails. The snapshot is closed by the time this returns.
+     */
+    public Page read(Cursor cursor, Key end, Selection selection, Consumer<Pack> taker) {
         Invariants.check(!spent, "a permit reads one page");
         spent = true;
-        return read(cursor, end, selection, new PageLimits(budgetBytes, PAGE_VERSIONS_MAX));
+        Consumer<Pack> drain = pack -> give(pack, taker);
+        Page page = data.read(cursor, end, selection, new PageLimits(budgetBytes, PAGE_VERSIONS_MAX, drain));
+        page.packs().forEach(drain);
+        scannedBytes = page.scannedBytes();
+        if (failureOfTaker != null) {
+            throw failureOfTaker;
+        }
+        return new Page(List.of(), page.resume(), scannedBytes);
+    }
+
+    /** A failure inside the store's reading would be taken for the store's own, and stop the node. */
+    private void give(Pack pack, Consumer<Pack> taker) {
+        try {
+            if (failureOfTaker == null) {
+                taker.accept(pack);
+                savedBytes += pack.logicalBytes();
+            }
+        } catch (RuntimeException failure) {
+            failureOfTaker = failure;
+        }
     }
 
     /** Reads one of several small parts that make up a page together. Each has a snapshot of its own. */
     public Page readPart(Cursor cursor, Key end, Selection selection, PageLimits limits) {
         Invariants.check(hasBytesLeft(), "a permit reads one page");
         int bytes = (int) Math.min(limits.scannedBytes(), budgetBytes - scannedBytes);
-        return read(cursor, end, selection, new PageLimits(bytes, limits.versions()));
+        Page page = data.read(cursor, end, selection, new PageLimits(bytes, limits.versions()));
+        scannedBytes += page.scannedBytes();
+        savedBytes += page.packs().stream().mapToLong(Pack::logicalBytes).sum();
+        return page;
     }
 
     public boolean hasBytesLeft() {
         return !spent && scannedBytes < budgetBytes;
-    }
-
-    private Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
-        Page page = data.read(cursor, end, selection, limits);
-        scannedBytes += page.scannedBytes();
-        savedBytes += page.packs().stream().mapToLong(Pack::logicalBytes).sum();
-        return page;
     }
 
     /** The keys and values that the page returned. */

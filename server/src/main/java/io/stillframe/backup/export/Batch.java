@@ -6,18 +6,17 @@ import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.environment.Courtesy;
 import io.stillframe.flow.Reservation;
+import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
-import io.stillframe.mvcc.SpareBuffers;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The pages, of any number of ranges, that become durable and are checkpointed together: for a backup, one file.
  *
- * <p>It reserves all its memory before its first page. Half is for the file, a quarter for the page that is being read,
- * and a quarter for what the last page adds to a file that was nearly full.
+ * <p>It reserves all its memory before its first page. Half is for the file, and half for what the last page adds to a file
+ * that was nearly full.
  */
 final class Batch implements AutoCloseable {
     static final int MEMORY_PER_FILE_BYTE = 2;
@@ -36,6 +35,7 @@ final class Batch implements AutoCloseable {
     private @Nullable Extent open;
 
     private int extents;
+    private boolean withinPage;
     private CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
     private Totals totals = Totals.NONE;
 
@@ -46,21 +46,29 @@ final class Batch implements AutoCloseable {
         this.openedAtNanos = nowNanos;
     }
 
-    /** Adds a page, which holds every selected version of the extent. Its packs are of no use afterwards. */
-    void add(Extent extent, List<Pack> packs, long scannedBytes) {
-        if (open != null && open.isFollowedBy(extent)) {
-            open = open.withEnd(extent.end());
-        } else {
-            endExtent();
-            open = extent;
-            extents++;
+    /** Adds the next pack of the page that starts at the cursor. */
+    void add(Cursor pageStart, Pack pack) {
+        if (!withinPage) {
+            beginPage(pageStart);
         }
-        for (Pack pack : packs) {
-            Courtesy.giveWay();
-            sink.add(pack);
-            SpareBuffers.giveBack(pack);
-            totals = totals.plus(new Totals(pack.versions(), pack.logicalBytes(), 0, 0));
+        Courtesy.giveWay();
+        sink.add(pack);
+        totals = totals.plus(new Totals(pack.versions(), pack.logicalBytes(), 0, 0));
+    }
+
+    /** If that page has failed, the batch must not be stored: its piece would have versions from beyond its end. */
+    boolean isWithinPage() {
+        return withinPage;
+    }
+
+    /** The packs since the last page hold every selected version of the extent. */
+    void endPage(Extent extent, long scannedBytes) {
+        if (!withinPage) {
+            beginPage(extent.start());
         }
+        withinPage = false;
+        extents += open == null ? 1 : 0;
+        open = open == null ? extent : open.withEnd(extent.end());
         totals = totals.plus(new Totals(0, 0, scannedBytes, 0));
         // A page always takes one value, however large.
         memory.resize(Math.max(memory.bytes(), sink.bytes()));
@@ -76,7 +84,7 @@ final class Batch implements AutoCloseable {
     }
 
     int pageBytesMax() {
-        return Math.toIntExact(fileBytes / 2);
+        return Math.toIntExact(fileBytes);
     }
 
     long bytes() {
@@ -105,6 +113,13 @@ final class Batch implements AutoCloseable {
     @Override
     public void close() {
         memory.close();
+    }
+
+    private void beginPage(Cursor start) {
+        withinPage = true;
+        if (open != null && !open.endsAt(start)) {
+            endExtent();
+        }
     }
 
     private void endExtent() {

@@ -7,20 +7,18 @@ import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.mvcc.Cursor;
-import io.stillframe.mvcc.Pack;
 import io.stillframe.mvcc.Page;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Exports one extent at a time. The order is fixed: wait until the replica is sealed, holding nothing; wait for
- * admission, holding nothing; then, on a worker, open a snapshot, read one page, close it, and compress the page.
+ * admission, holding nothing; then, on a worker, open a snapshot, read and compress one page, and close it.
  * Uploads hold no slot, so a hung destination stops only its own job.
  */
 final class Lane {
@@ -173,15 +171,17 @@ final class Lane {
 
     /** Runs on a worker. */
     private Rest readPage(Permit permit, Extent from, Batch into, boolean halve) {
-        Page read = permit.read(from.start(), from.span().end(), worker.selection());
-        List<Pack> packs = from.packsIn(read);
+        PageChecksum.Builder checksum = new PageChecksum.Builder();
+        Page read = permit.read(from.start(), from.span().end(), worker.selection(), from.onlyWithin(pack -> {
+            checksum.add(pack);
+            into.add(from.start(), pack);
+        }));
         Cursor resume = read.resume();
         // Only the end marker finishes an extent: an empty page may well have more behind it.
         Extent rest = resume != null && from.endsAfter(resume) ? from.withStart(resume) : null;
         Key middle = halve && rest != null ? node.data().middleKey(rest.span()) : null;
-        Done done =
-                new Done(rest == null ? from : from.withEnd(rest.start()), PageChecksum.of(packs), read.scannedBytes());
-        into.add(done.extent(), packs, read.scannedBytes());
+        Done done = new Done(rest == null ? from : from.withEnd(rest.start()), checksum.build(), read.scannedBytes());
+        into.endPage(done.extent(), read.scannedBytes());
         return new Rest(rest, middle, done);
     }
 
@@ -220,7 +220,7 @@ final class Lane {
     private void onFailure(Extent from, Throwable failure) {
         sealed = null;
         ErrorCode code = Futures.codeOf(failure);
-        if (code != ErrorCode.NOT_HERE && code != ErrorCode.UNAVAILABLE) {
+        if ((code != ErrorCode.NOT_HERE && code != ErrorCode.UNAVAILABLE) || (batch != null && batch.isWithinPage())) {
             assignment.fail(Trouble.of(failure));
         } else if (!advancedSinceSeal) {
             assignment.refuse(from);

@@ -1,19 +1,12 @@
 package io.stillframe.backup.export;
 
 import io.stillframe.mvcc.Pack;
-import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Of a series of versions, with their timestamps and deletes, however they were cut into pages and packs. */
 record PageChecksum(long crc, long bytes) {
     /** The answer of a replica that is damaged. */
     static final PageChecksum UNREADABLE = new PageChecksum(0, -1);
-
-    static PageChecksum of(List<Pack> packs) {
-        Builder builder = new Builder();
-        packs.forEach(builder::add);
-        return builder.build();
-    }
 
     static final class Builder {
         private final CRC32C crc = new CRC32C();

@@ -11,7 +11,6 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.Selection;
-import io.stillframe.mvcc.SpareBuffers;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -110,13 +109,10 @@ public final class SecondReadings {
             if (abandoned) {
                 throw new StillframeException(ErrorCode.UNAVAILABLE, "no export slot was free in time");
             }
-            Page page = permit.read(cursor, extent.span().end(), selection);
-            extent.packsIn(page).forEach(pack -> {
+            return permit.read(cursor, extent.span().end(), selection, extent.onlyWithin(pack -> {
                 checksum.add(pack);
-                SpareBuffers.giveBack(pack);
                 Courtesy.giveWay();
-            });
-            return page;
+            }));
         }
     }
 }

@@ -7,7 +7,6 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
-import io.stillframe.mvcc.SpareBuffers;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
@@ -85,7 +84,6 @@ final class Reading {
     private void read(Permit permit, Unread unread) {
         Page page = readPage(permit, unread);
         List<Version> found = page.versions();
-        page.packs().forEach(SpareBuffers::giveBack);
         unread.periods().forEach(period -> found.removeIf(period::hasUndone));
         for (Version version : found) {
             bytesLeft -= version.logicalBytes();

@@ -3,12 +3,11 @@ package io.stillframe.backup.work;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
-import io.stillframe.mvcc.Page;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.Comparator;
-import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The versions from one cursor up to another: a span of keys whose bounds may fall inside a key's history. An end at
@@ -41,10 +40,14 @@ public record Extent(Cursor start, Cursor end) {
     }
 
     /** Of a page that was read from inside the extent up to the end of its {@link #span()}. */
-    public List<Pack> packsIn(Page page) {
+    public Consumer<Pack> onlyWithin(Consumer<Pack> taker) {
         return end.afterTimestamp() == 0
-                ? page.packs()
-                : page.versions().stream().filter(this::endsAfter).map(Pack::of).toList();
+                ? taker
+                : pack -> pack.forEach(version -> {
+                    if (endsAfter(version)) {
+                        taker.accept(Pack.of(version));
+                    }
+                });
     }
 
     public boolean endsBefore(Extent other) {
@@ -53,7 +56,11 @@ public record Extent(Cursor start, Cursor end) {
 
     /** Whether the other extent begins just where this one ends. */
     public boolean isFollowedBy(Extent other) {
-        return !end.key().isEmpty() && end.equals(other.start);
+        return endsAt(other.start);
+    }
+
+    public boolean endsAt(Cursor position) {
+        return !end.key().isEmpty() && end.equals(position);
     }
 
     /** Whether cutting at the key leaves something on both sides. */

@@ -2,7 +2,7 @@ package io.stillframe.storage.read;
 
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
-import io.stillframe.mvcc.SpareBuffers;
+import io.stillframe.mvcc.PageLimits;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -11,6 +11,7 @@ import io.stillframe.storage.row.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns rows into {@link Pack}s, and makes sure that they are in order. */
@@ -19,6 +20,7 @@ final class Packer {
     private static final int FIRST_PACK_BYTES = 1 << 10;
 
     private final List<Pack> packs = new ArrayList<>();
+    private final @Nullable Consumer<Pack> drain;
     private ByteWriter out = new ByteWriter(0);
     private int roomBytes = FIRST_PACK_BYTES / 4;
     private @Nullable Cursor first;
@@ -31,6 +33,11 @@ final class Packer {
     private int lastKeyAt;
     private int lastKeyLength;
     private long lastTimestamp;
+
+    /** See {@link PageLimits#drain}. */
+    Packer(PageLimits limits) {
+        drain = limits.drain();
+    }
 
     int versions() {
         return versions;
@@ -84,7 +91,14 @@ final class Packer {
     private void startPack(Cursor firstVersion, int logicalBytes) {
         endPack();
         roomBytes = Math.min(4 * roomBytes, Pack.SHARED_BYTES_MAX);
-        out = SpareBuffers.take(Math.max(roomBytes, logicalBytes + Pack.OVERHEAD_BYTES_MAX));
+        int bytes = Math.max(roomBytes, logicalBytes + Pack.OVERHEAD_BYTES_MAX);
+        if (drain != null && !packs.isEmpty()) {
+            drain.accept(packs.removeLast());
+            out.clear();
+        }
+        if (out.size() > 0 || out.array().length < bytes) {
+            out = new ByteWriter(bytes);
+        }
         first = firstVersion;
         versionsInPack = 0;
         logicalBytesInPack = 0;

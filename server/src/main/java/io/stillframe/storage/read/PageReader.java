@@ -36,7 +36,7 @@ public final class PageReader {
     private final MergedRows rows;
     private final Selection selection;
     private final PageLimits limits;
-    private final Packer packer = new Packer();
+    private final Packer packer;
 
     /** A copy of a key's newest row so far. */
     private final Bytes candidate = new Bytes();
@@ -54,6 +54,7 @@ public final class PageReader {
         this.rows = rows;
         this.selection = selection;
         this.limits = limits;
+        this.packer = new Packer(limits);
     }
 
     public static boolean isForeground(Selection selection, PageLimits limits) {

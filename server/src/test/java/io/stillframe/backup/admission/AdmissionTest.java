@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.governor.ByteRate;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,10 +68,14 @@ class AdmissionTest {
         @Override
         public Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
             lastLimit = limits.scannedBytes();
-            scannedBytes += lastLimit + 100;
             int versions = (lastLimit + 100) / 100 * savedPercent / VALUE.length;
-            return new Page(
-                    Collections.nCopies(versions, Pack.of(new Version(Key.EMPTY, 1, VALUE))), cursor, lastLimit + 100);
+            List<Pack> packs = Collections.nCopies(versions, Pack.of(new Version(Key.EMPTY, 1, VALUE)));
+            if (limits.drain() != null) {
+                packs.forEach(limits.drain());
+                packs = List.of();
+            }
+            scannedBytes += lastLimit + 100;
+            return new Page(packs, cursor, lastLimit + 100);
         }
 
         @Override
@@ -180,6 +186,18 @@ class AdmissionTest {
         simulator.runFor(ofSeconds(1));
 
         assertThat(halts).singleElement().asString().contains("holding no snapshot and no range");
+    }
+
+    @Test
+    void aTakersFailureFailsItsPageButNeverReachesTheStore() {
+        Permit permit = new Permit(data, MIB);
+        Consumer<Pack> taker = _ -> {
+            throw new IllegalStateException("no compressor");
+        };
+
+        assertThatThrownBy(() -> permit.read(Cursor.at(Key.EMPTY), Key.EMPTY, Selection.stateAt(1), taker))
+                .hasMessage("no compressor");
+        assertThat(data.scannedBytes).isPositive();
     }
 
     @Test
@@ -343,7 +361,7 @@ class AdmissionTest {
     }
 
     private static Page read(Permit permit) {
-        return permit.read(Cursor.at(Key.EMPTY), Key.EMPTY, Selection.stateAt(1));
+        return permit.read(Cursor.at(Key.EMPTY), Key.EMPTY, Selection.stateAt(1), _ -> {});
     }
 
     private static ExportLimits fixed(long bytesPerSecond) {
