@@ -171,7 +171,7 @@ public final class MetadataBenchmark {
         jobs.join().forEach(job -> call(new JobCalls.CancelJob(job.job())));
     }
 
-    /** Stand-ins do not say which ranges are quiet, so every range counts as changed. */
+    /** Every range changes in every round. */
     private void measureRounds(String folder, Duration duration) {
         exports.paced = false;
         long startNanos = System.nanoTime();

@@ -46,6 +46,11 @@ final class StandIn implements Self {
     private static final Duration TICK = Duration.ofMillis(50);
     private static final DiskUse DISK = new DiskUse(4L << 40, 2L << 40);
 
+    /** The same on the wire as the question that begins a round of continuous backup. */
+    record FindChanges(long from, long to) implements Call<Changed> {}
+
+    record Changed(List<Span> spans, long leaseSum) {}
+
     private final Join.Joined joined;
     private final String address;
     private final Loop loop;
@@ -90,6 +95,7 @@ final class StandIn implements Self {
         new WorkHost(asCluster(), exports);
         server.onCall(Internal.Nudge.class, Role.NODE, loop, this::onNudge)
                 .onCall(Internal.ChangeRange.class, Role.NODE, loop, this::change)
+                .onCall(FindChanges.class, Role.NODE, loop, _ -> allChanged())
                 .listen(address);
         loop.repeat(TICK, this::tick);
     }
@@ -119,6 +125,12 @@ final class StandIn implements Self {
                 Duration.ofSeconds(1).dividedBy(rangesPerSecond),
                 () -> tell(
                         news.lastOf(led.get(random.nextInt(led.size()))).route().range()));
+    }
+
+    /** A real node still believes that it has these keys, so its leases make up the sum. */
+    private CompletableFuture<Changed> allChanged() {
+        return CompletableFuture.completedFuture(new Changed(
+                led.stream().map(id -> news.lastOf(id).route().range().span()).toList(), 0));
     }
 
     private Route add(RangeDescriptor range) {
