@@ -25,6 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The real machine. Threads start when first used, and are daemons. */
 public final class NettyEnvironment implements Environment, AutoCloseable {
+    /** A loop needs a writer, and a share of the network loops. */
+    private static final int CORES_PER_RANGE_LOOP = 3;
+
+    /** Each has batches in flight, whose replies may be large. */
+    private static final long HEAP_BYTES_PER_RANGE_LOOP = 320 << 20;
+
+    private static final int RANGE_LOOPS_MAX = 8;
+
     private final Consumer<Throwable> onFailure;
     private final @Nullable Tls tls;
     private final Threads threads;
@@ -71,6 +79,12 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     @Override
     public Loop newServingLoop(String name) {
         return new NettyLoop(threads.newLoops(name, 1, crowd::pollGapNanos).next(), onFailure);
+    }
+
+    @Override
+    public int rangeLoops() {
+        long byCores = (Runtime.getRuntime().availableProcessors() + 1L) / CORES_PER_RANGE_LOOP;
+        return Math.clamp(Math.min(byCores, memory.heapBytes() / HEAP_BYTES_PER_RANGE_LOOP), 1, RANGE_LOOPS_MAX);
     }
 
     @Override

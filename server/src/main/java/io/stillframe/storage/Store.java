@@ -23,13 +23,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's versions, and beside them unversioned system rows. One thread, the writer, commits batches; any thread
+ * A node's versions, and beside them unversioned system rows. Writers commit batches, and any thread
  * reads. A crash loses some newest whole batches, but none committed before a {@link #flush()} began. Methods may
  * wait for the disk unless they say otherwise, and fail with {@code DamagedStoreException} or
  * {@code DiskFailureException} if it lets them down.
  */
 public interface Store extends AutoCloseable {
-    /** Starts the writer's next batch. Only one is open at a time. */
+    /** Starts a writer's next batch. Batches that are open at once must share no key. */
     Batch batch();
 
     /** The files that wait to be {@linkplain Batch#ingest ingested}. */

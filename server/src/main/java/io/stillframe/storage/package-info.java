@@ -12,7 +12,8 @@
  *   <li>Every part of the store's memory has a fixed limit, whatever the store holds.
  * </ul>
  *
- * <p>One thread, the writer, commits batches. Any thread reads, and may wait for the disk unless the method says
+ * <p>Writers fill batches of different keys side by side, and commit them one at a time.
+ * Any thread reads, and may wait for the disk unless the method says
  * otherwise.
  */
 @NullMarked
