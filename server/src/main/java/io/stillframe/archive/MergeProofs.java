@@ -22,9 +22,10 @@ public final class MergeProofs {
      * A cluster's newest full, and the listed ones that it was merged from.
      *
      * @param ids newest first
-     * @param trustedAsOf the time of the first that was exported or is proved, or else of the last
+     * @param trusted the first that was exported or is proved
+     * @param trustedAsOf its time, or else that of the last
      */
-    public record Lineage(List<String> ids, long trustedAsOf) {}
+    public record Lineage(List<String> ids, @Nullable String trusted, long trustedAsOf) {}
 
     private final SealedFiles sealed;
     private final Inventory inventory;
@@ -69,9 +70,12 @@ public final class MergeProofs {
                 line.add(full);
             }
         }
-        BackupSummary trusted =
-                line.stream().filter(full -> isTrusted(full.id())).findFirst().orElse(line.getLast());
-        return Optional.of(new Lineage(line.stream().map(BackupSummary::id).toList(), trusted.asOf()));
+        Optional<BackupSummary> trusted =
+                line.stream().filter(full -> isTrusted(full.id())).findFirst();
+        return Optional.of(new Lineage(
+                line.stream().map(BackupSummary::id).toList(),
+                trusted.map(BackupSummary::id).orElse(null),
+                trusted.orElse(line.getLast()).asOf()));
     }
 
     private static Proved proofOf(Manifest backup) {

@@ -103,6 +103,18 @@ class MergingScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void aMergeDoesNotWaitForThePassOfAFullThatNeedsNoProof() {
+        cluster.set("replication.check-rate", "48KiB");
+        schedule(Duration.ZERO);
+        writeUntil(() -> !merged().isEmpty());
+
+        // A pass takes about 150 s, of which the exported full's has had less than a minute.
+        pass(190);
+
+        assertThat(merged()).anyMatch(full -> outside.merges().proofs().isTrusted(full.id()));
+    }
+
+    @Test
     void nothingIsPrunedWhileOneSpanCannotBeCompared() {
         schedule(Duration.ofSeconds(30));
         String first = awaitBackup(BackupSummary::startsChain).id();

@@ -292,6 +292,11 @@ public final class ChainProof {
     private void follow(MergeProofs.Lineage lineage) {
         Pass pass = ledger.pass();
         String newest = lineage.ids().getFirst();
+        // Pruning waits for the new full's proof, and nothing for that of one which is trusted already.
+        if (pass != null && pass.line().getFirst().equals(lineage.trusted())) {
+            begin(newest, pass.provedAt());
+            return;
+        }
         if (pass != null && lineage.ids().stream().anyMatch(pass::isProvedBy)) {
             ledger.save(pass.withDescendant(newest));
             return;
