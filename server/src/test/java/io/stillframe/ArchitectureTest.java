@@ -35,7 +35,7 @@ class ArchitectureTest {
             List.of("raft", "wal", "storage"),
             List.of("mvcc", "governor"),
             List.of("client", "rpc", "machine", "disk"),
-            List.of("environment"),
+            List.of("environment", "access"),
             List.of("net"),
             List.of("runtime", "flow"),
             List.of("protocol"));

@@ -26,7 +26,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
@@ -34,8 +33,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -53,7 +50,7 @@ import picocli.CommandLine.Parameters;
             BackupCommands.ListBackups.class,
             BackupCommands.Verify.class,
             BackupCommands.Dump.class,
-            BackupCommands.Delete.class,
+            DeleteBackupsCommand.class,
             BackupCommands.NewKey.class,
             BackupCommands.Reindex.class,
             BackupCommands.ChangeKey.class
@@ -295,36 +292,6 @@ final class BackupCommands extends Helpful {
                     out.writeRaw('\n');
                 }
             }
-        }
-    }
-
-    @Command(name = "delete", description = "Delete backups that no other backup or restore needs. Needs no cluster.")
-    static final class Delete extends OnCollection {
-        @Option(
-                names = "--id",
-                required = true,
-                split = ",",
-                paramLabel = "ID",
-                description = "Backups from 'backup list'.")
-        List<String> ids;
-
-        @Option(
-                names = "--without-manifest",
-                description = "Delete data that 'backup verify' lists as without a manifest. Its job must have ended.")
-        boolean withoutManifest;
-
-        @Override
-        void run(Archive archive) {
-            Set<String> named = ids.stream().map(String::strip).collect(Collectors.toCollection(TreeSet::new));
-            if (!withoutManifest) {
-                archive.deletions().delete(named, Moment.nanosOf(Instant.now()), ReadThreads.POOL);
-            } else if (archive.deletions().unfinished().containsAll(named)) {
-                named.forEach(archive.deletions()::deleteUnfinished);
-            } else {
-                throw new Failure(
-                        "not all of those ids have data without a manifest. 'backup verify' lists the ones that do.");
-            }
-            answer(Map.of("deleted", named), () -> "Deleted " + String.join(", ", named) + ".");
         }
     }
 

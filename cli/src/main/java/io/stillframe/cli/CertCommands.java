@@ -17,7 +17,8 @@ final class CertCommands extends Helpful {
         private static final String WHO_NEEDS_WHAT = """
                 Keep ca.key to yourself. Pass --certs a directory with only these files:
                   for a node    ca.crt node.crt node.key
-                  for a client  ca.crt ROLE.crt ROLE.key, where ROLE is read, write or admin""";
+                  for a client  ca.crt ROLE.crt ROLE.key, where ROLE is read, write or admin
+                  for a user    ca.crt user.NAME.crt user.NAME.key""";
 
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where to put them.")
         Path dir;
@@ -32,13 +33,26 @@ final class CertCommands extends Helpful {
         @Nullable
         List<String> hosts;
 
+        @Option(
+                names = "--user",
+                converter = Arguments.Name.class,
+                paramLabel = "NAME",
+                description = "Make only this named user's certificate. 'user set' gives it rights.")
+        @Nullable
+        String user;
+
         @Override
         void run() {
-            List<String> made = Certificates.create(dir, hosts == null ? List.of() : hosts).stream()
-                    .map(file -> file.toAbsolutePath().toString())
-                    .toList();
+            if (user != null && hosts != null) {
+                throw badUsage("--hosts is for the nodes' certificate, so it does not go with --user.");
+            }
+            List<Path> files = user != null
+                    ? Certificates.createForUser(dir, user)
+                    : Certificates.create(dir, hosts == null ? List.of() : hosts);
+            List<String> made =
+                    files.stream().map(file -> file.toAbsolutePath().toString()).toList();
             String what = made.isEmpty()
-                    ? dir + " already has every certificate."
+                    ? dir + " already has " + (user == null ? "every" : "that") + " certificate."
                     : "Made " + made.size() + " files in " + dir + ".";
             answer(Map.of("files", made), () -> what + "\n" + WHO_NEEDS_WHAT);
         }

@@ -78,6 +78,7 @@ public final class Main {
         commands.put("fingerprint", () -> new FingerprintCommand());
         commands.put("workload", () -> new WorkloadCommands());
         commands.put("cert", () -> new CertCommands());
+        commands.put("user", () -> new UserCommands());
         commands.put("completion", () -> new CompletionCommand());
         return commands;
     }

@@ -82,6 +82,10 @@ final class NodeStartCommand extends Action {
                     "Memory for the store's caches and buffers, such as 4GiB. Up to half of it is in the Java heap.")
     long memoryBytes;
 
+    @Option(names = "--audit-log", paramLabel = "FILE", description = "Default: audit.log in the data directory.")
+    @Nullable
+    Path auditLog;
+
     private record Listening(long pid, String addr, String dir) {}
 
     @Override
@@ -101,7 +105,8 @@ final class NodeStartCommand extends Action {
                 lostNodes,
                 insecure,
                 certs,
-                memoryBytes));
+                memoryBytes,
+                auditLog == null ? absoluteDir.resolve("audit.log") : auditLog));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop-node"));
         answer(
                 new Listening(ProcessHandle.current().pid(), listen, absoluteDir.toString()),

@@ -90,6 +90,8 @@ public final class Launcher {
                 .redirectInput(new File("/dev/null"));
         List.of(args).forEach(arg -> builder.command().add(arg.toString()));
         builder.environment().keySet().removeIf(name -> name.startsWith("STILLFRAME_"));
+        builder.environment()
+                .put("XDG_STATE_HOME", CHECKOUT.resolve("cli/target/state").toString());
         builder.environment().putAll(environment);
         try {
             Process process = builder.start();

@@ -158,6 +158,12 @@ final class Locator {
     private void explainWait(@Nullable Throwable failure) {
         String problem = failure == null ? "the cluster has no route for the key" : Futures.messageOf(failure);
         waiting.stream().filter(operation -> isMissing(operation.key)).forEach(o -> o.problem = problem);
+        if (failure != null && Futures.codeOf(failure) == ErrorCode.NOPERM) {
+            // Rights can be lost between two attempts, so this says nothing of one that went unanswered.
+            List.copyOf(waiting).stream()
+                    .filter(operation -> !operation.isFinished() && !operation.isUnsettled() && !operation.isInFlight())
+                    .forEach(operation -> operation.fail(ErrorCode.NOPERM, problem));
+        }
     }
 
     /** Asks from the lowest key of equal shares of those that still wait, so that the pages overlap little. */

@@ -1,6 +1,7 @@
 package io.stillframe.client;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
@@ -30,7 +31,8 @@ final class RouteCache {
         Span span = route.range().span();
         long generation = route.range().generation();
         List<CachedRange> overlapped = overlapping(span, Integer.MAX_VALUE);
-        if (overlapped.stream().allMatch(old -> old.descriptor.generation() < generation)) {
+        if (overlapped.stream()
+                .allMatch(old -> old.descriptor.generation() < generation || widens(route.range(), old.descriptor))) {
             overlapped.forEach(old -> cut(old, span));
             add(new CachedRange(span, route));
         } else {
@@ -52,6 +54,13 @@ final class RouteCache {
             found.add(range);
         }
         return found;
+    }
+
+    /** A named user is shown only its own part of a range, which grows with its rights. */
+    private static boolean widens(RangeDescriptor range, RangeDescriptor old) {
+        return range.id() == old.id()
+                && range.generation() == old.generation()
+                && !old.span().contains(range.span());
     }
 
     private void cut(CachedRange old, Span taken) {

@@ -279,7 +279,7 @@ final class WriteOperation<T> extends Operation<T> {
                 }
             }
             // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
-            case ERR, CROSSGROUP, NOPERM, EXPIRED -> fail(failure.code(), failure.message());
+            case ERR, CROSSGROUP, EXPIRED -> fail(failure.code(), failure.message());
             default -> {
                 if (isUnsettled() && !failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH)) {
                     retry();

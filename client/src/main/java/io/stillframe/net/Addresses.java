@@ -7,8 +7,10 @@ import io.stillframe.protocol.Typed;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Addresses written as {@code host:port}, or {@code [::1]:port}. */
 public final class Addresses {
@@ -77,6 +79,11 @@ public final class Addresses {
             throw new StillframeException(ErrorCode.UNAVAILABLE, "unknown host " + parsed.getHostString());
         }
         return resolved;
+    }
+
+    /** A socket's remote address as text. It is empty if the socket no longer knows. */
+    public static String ofPeer(@Nullable SocketAddress remote) {
+        return remote instanceof InetSocketAddress address ? NetUtil.toSocketAddressString(address) : "";
     }
 
     private static StillframeException invalid(String address) {

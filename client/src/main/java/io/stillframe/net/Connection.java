@@ -17,7 +17,12 @@ public interface Connection {
     }
 
     /** What the other end has proved itself to be. Without TLS, everyone is a {@link Role#NODE}. */
-    Role peerRole();
+    Bearer peer();
+
+    /** The other end's {@code host:port}, for the audit log. Empty if the network has no such thing. */
+    default String peerAddress() {
+        return "";
+    }
 
     /** From the receiver only. Later frames may then arrive on this loop, in order, which saves handing each over. */
     default void preferLoop(Loop loop) {}
@@ -25,7 +30,7 @@ public interface Connection {
     void close();
 
     /** Each role may do all that the ones before it may. */
-    enum Role {
+    enum Role implements Bearer {
         READ,
         WRITE,
         ADMIN,

@@ -37,7 +37,8 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
     private final Runnable flush = this::flush;
     private volatile NettyLoop loop;
     private volatile boolean closing;
-    private volatile Role peerRole = Role.READ;
+    private volatile Bearer peer = Role.READ;
+    private volatile String peerAddress = "";
 
     // The rest belongs to the loop.
     private Network.@Nullable Receiver receiver;
@@ -98,8 +99,13 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
     }
 
     @Override
-    public Role peerRole() {
-        return peerRole;
+    public Bearer peer() {
+        return peer;
+    }
+
+    @Override
+    public String peerAddress() {
+        return peerAddress;
     }
 
     @Override
@@ -180,7 +186,7 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
         if (closing) {
             context.close();
         } else if (context.pipeline().get(SslHandler.class) == null) {
-            establish(Role.NODE);
+            establish(context, Role.NODE);
         }
     }
 
@@ -193,11 +199,12 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
             fail(handshake.cause());
             return;
         }
-        Role role = Tls.roleOf(context.pipeline().get(SslHandler.class).engine().getSession());
-        if (acceptor == null && role != Role.NODE) {
+        Bearer bearer =
+                Tls.bearerOf(context.pipeline().get(SslHandler.class).engine().getSession());
+        if (acceptor == null && bearer != Role.NODE) {
             close("its certificate is not a node's");
         } else if (!established) {
-            establish(role);
+            establish(context, bearer);
         }
     }
 
@@ -221,8 +228,9 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
         fail(cause);
     }
 
-    private void establish(Role role) {
-        peerRole = role;
+    private void establish(ChannelHandlerContext context, Bearer bearer) {
+        peer = bearer;
+        peerAddress = Addresses.ofPeer(context.channel().remoteAddress());
         established = true;
         if (acceptor != null) {
             receiver = acceptor.apply(this);

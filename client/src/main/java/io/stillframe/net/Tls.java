@@ -10,6 +10,7 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -18,13 +19,17 @@ import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
@@ -32,20 +37,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual TLS from a directory that holds {@code ca.crt}, and {@code ROLE.crt} with {@code ROLE.key}. Only that CA is
- * trusted, and a certificate's subject gives its role. Host names are not checked: a node is whoever holds a node's
+ * trusted, and a certificate's subject names its {@link Bearer}. Host names are not checked: a node is whoever holds a node's
  * certificate, at any address.
  */
 public final class Tls {
     public static final String CA_NAME = "ca";
 
     private final Path directory;
-    private final Role role;
+    private final Bearer self;
     private volatile Contexts contexts;
+    private volatile BiConsumer<String, String> onRefusal = (address, reason) -> {};
 
     /** How many open connections have shown each client certificate. */
     private final Map<ClientCertificate, Integer> clients = new ConcurrentHashMap<>();
 
-    private record ClientCertificate(Role role, Instant expiry) {}
+    private record ClientCertificate(Bearer bearer, Instant expiry) {}
 
     /** Netty's forms of one set of files. */
     private static final class Contexts {
@@ -55,10 +61,10 @@ public final class Tls {
         /** Made on first use, since that takes Netty half a second, and most processes only dial. */
         private @Nullable SslContext server;
 
-        Contexts(TlsFiles files, Role role) throws SSLException {
+        Contexts(TlsFiles files, Bearer self) throws SSLException {
             this.files = files;
             client = files.forClient().build();
-            if (role == Role.NODE) {
+            if (self == Role.NODE) {
                 server(); // Now, and not on a loop that carries traffic.
             }
         }
@@ -73,29 +79,57 @@ public final class Tls {
         }
     }
 
-    private Tls(Path directory, Role role) throws IOException, GeneralSecurityException {
+    private Tls(Path directory, Bearer self) throws IOException, GeneralSecurityException {
         this.directory = directory;
-        this.role = role;
-        contexts = new Contexts(TlsFiles.read(directory, nameOf(role)), role);
+        this.self = self;
+        contexts = new Contexts(TlsFiles.read(directory, nameOf(self)), self);
     }
 
     /** Loads one role's certificate. */
     public static Tls load(Path directory, Role role) {
+        return loadFor(directory, role);
+    }
+
+    /** Loads a named user's certificate. */
+    public static Tls loadUser(Path directory, String name) {
+        return loadFor(directory, new Bearer.NamedUser(name));
+    }
+
+    private static Tls loadFor(Path directory, Bearer self) {
         try {
-            return new Tls(directory, role);
+            return new Tls(directory, self);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(directory, e);
         }
     }
 
-    /** Loads the certificate of the highest client role whose key is in the directory, or else the node's. */
+    /** Loads the certificate of the highest client role whose key is in the directory, or else its one user's, or else the node's. */
     public static Tls load(Path directory) {
-        for (Role role : new Role[] {Role.ADMIN, Role.WRITE, Role.READ, Role.NODE}) {
+        for (Role role : new Role[] {Role.ADMIN, Role.WRITE, Role.READ}) {
             if (Files.exists(keyFile(directory, nameOf(role)))) {
                 return load(directory, role);
             }
         }
-        return load(directory, Role.READ);
+        List<String> users = usersIn(directory);
+        if (users.size() > 1) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    directory + " has the keys of the users " + users + "; give each a directory of its own");
+        }
+        return users.isEmpty()
+                ? load(directory, Files.exists(keyFile(directory, nameOf(Role.NODE))) ? Role.NODE : Role.READ)
+                : loadUser(directory, users.getFirst());
+    }
+
+    private static List<String> usersIn(Path directory) {
+        String prefix = Bearer.NamedUser.FILE_PREFIX;
+        return Stream.ofNullable(directory.toFile().list())
+                .flatMap(Stream::of)
+                .filter(file -> file.startsWith(prefix)
+                        && file.substring(prefix.length()).endsWith(".key"))
+                .map(file -> file.substring(prefix.length(), file.lastIndexOf('.')))
+                .sorted()
+                .toList();
     }
 
     /**
@@ -104,32 +138,40 @@ public final class Tls {
      */
     public synchronized boolean reload() {
         try {
-            TlsFiles files = TlsFiles.read(directory, nameOf(role));
+            TlsFiles files = TlsFiles.read(directory, nameOf(self));
             if (files.equals(contexts.files)) {
                 return false;
             }
             files.verify();
-            if (!files.chain().getFirst().getSubjectX500Principal().equals(subjectOf(nameOf(role)))) {
-                throw new GeneralSecurityException("the certificate is not for the " + nameOf(role) + " role");
+            if (!files.chain().getFirst().getSubjectX500Principal().equals(subjectOf(self))) {
+                throw new GeneralSecurityException("the certificate is not for "
+                        + (self instanceof Bearer.NamedUser user
+                                ? "user " + user.name()
+                                : "the " + nameOf(self) + " role"));
             }
-            contexts = new Contexts(files, role);
+            contexts = new Contexts(files, self);
             return true;
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(directory, e);
         }
     }
 
-    /** When this end's certificate expires, and for each client role the first of those on open connections. */
-    public Map<Role, Instant> expiries() {
-        Map<Role, Instant> expiries = new EnumMap<>(Map.of(role, contexts.files.expiry()));
+    /** When this end's certificate expires, and for each role and user the first of those on open connections. */
+    public Map<Bearer, Instant> expiries() {
+        Map<Bearer, Instant> expiries = new TreeMap<>(Comparator.comparing(Tls::nameOf));
+        expiries.put(self, contexts.files.expiry());
         for (ClientCertificate client : clients.keySet()) {
-            expiries.merge(client.role(), client.expiry(), BinaryOperator.minBy(Comparator.naturalOrder()));
+            expiries.merge(client.bearer(), client.expiry(), BinaryOperator.minBy(Comparator.naturalOrder()));
         }
         return expiries;
     }
 
-    public static String nameOf(Role role) {
-        return role.name().toLowerCase(Locale.ROOT);
+    /** The name of a certificate's files, without their endings. */
+    public static String nameOf(Bearer bearer) {
+        return switch (bearer) {
+            case Role role -> role.name().toLowerCase(Locale.ROOT);
+            case Bearer.NamedUser user -> user.fileName();
+        };
     }
 
     public static Path certificateFile(Path directory, String name) {
@@ -156,8 +198,12 @@ public final class Tls {
         return new X500Principal("CN=" + name + ",O=Stillframe");
     }
 
-    /** The other end's role. Throws NOPERM if it showed no certificate, one that has expired, or one that names no role. */
-    public static Role roleOf(SSLSession session) {
+    public static X500Principal subjectOf(Bearer bearer) {
+        return bearer instanceof Bearer.NamedUser user ? user.subject() : subjectOf(nameOf(bearer));
+    }
+
+    /** Who the other end is. Throws NOPERM if it showed no certificate, one that has expired, or one that names nobody. */
+    public static Bearer bearerOf(SSLSession session) {
         try {
             Principal subject = session.getPeerPrincipal();
             // A handshake that resumes a session checks no certificate.
@@ -170,15 +216,31 @@ public final class Tls {
                     return role;
                 }
             }
-            throw new StillframeException(ErrorCode.NOPERM, "the certificate of " + subject + " names no role");
+            Bearer user = Bearer.NamedUser.of(subject);
+            if (user == null) {
+                throw new StillframeException(
+                        ErrorCode.NOPERM, "the certificate of " + subject + " names no role or user");
+            }
+            return user;
         } catch (SSLPeerUnverifiedException e) {
             throw new StillframeException(ErrorCode.NOPERM, "a client certificate is required");
         }
     }
 
+    /** The listener hears the address of each accepted channel that is turned away for its certificate, and the reason. */
+    public void onRefusal(BiConsumer<String, String> listener) {
+        onRefusal = listener;
+    }
+
+    /** Tells that listener. */
+    public void noteRefusal(@Nullable SocketAddress remote, String reason) {
+        onRefusal.accept(Addresses.ofPeer(remote), reason);
+    }
+
     /** A handler for an accepted channel. A handshake that stalls for 10 s fails. */
-    public SslHandler newServerHandler(ByteBufAllocator allocator, ClientAuth clientAuth) {
-        SslHandler handler = contexts.server().newHandler(allocator);
+    public SslHandler newServerHandler(Channel accepted, ClientAuth clientAuth) {
+        SocketAddress remote = accepted.remoteAddress();
+        SslHandler handler = contexts.server().newHandler(accepted.alloc());
         SSLEngine engine = handler.engine();
         switch (clientAuth) {
             case REQUIRE -> engine.setNeedClientAuth(true);
@@ -188,7 +250,9 @@ public final class Tls {
         Future<Channel> handshake = handler.handshakeFuture();
         handshake.addListener(unused -> {
             if (handshake.isSuccess()) {
-                noteClient(engine.getSession(), handshake.getNow());
+                noteClient(engine.getSession(), handshake.getNow(), clientAuth);
+            } else if (handshake.cause() instanceof SSLHandshakeException failure) {
+                noteRefusal(remote, "TLS failed: " + failure.getMessage());
             }
         });
         return handler;
@@ -200,15 +264,18 @@ public final class Tls {
     }
 
     /** Another node reports on its own certificate, which may be newer than the one that its open links showed. */
-    private void noteClient(SSLSession session, Channel channel) {
+    private void noteClient(SSLSession session, Channel channel, ClientAuth clientAuth) {
         ClientCertificate client;
         try {
             X509Certificate shown = (X509Certificate) session.getPeerCertificates()[0];
-            client = new ClientCertificate(roleOf(session), TlsFiles.expiryOf(shown));
-        } catch (SSLPeerUnverifiedException | StillframeException hasNoRole) {
+            client = new ClientCertificate(bearerOf(session), TlsFiles.expiryOf(shown));
+        } catch (SSLPeerUnverifiedException | StillframeException namesNobody) {
+            if (clientAuth == ClientAuth.REQUIRE) {
+                noteRefusal(channel.remoteAddress(), String.valueOf(namesNobody.getMessage()));
+            }
             return;
         }
-        if (client.role() != Role.NODE) {
+        if (client.bearer() != Role.NODE) {
             clients.merge(client, 1, Integer::sum);
             channel.closeFuture()
                     .addListener(

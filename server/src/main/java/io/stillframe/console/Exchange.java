@@ -1,6 +1,7 @@
 package io.stillframe.console;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
@@ -35,10 +36,12 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
 
     private final Site site;
     private final BooleanSupplier hasRoom;
+    private final Runnable onForbidden;
     private boolean asked;
 
     /** The port is asked for room once the request has come. */
-    Exchange(Site site, BooleanSupplier hasRoom) {
+    Exchange(Site site, BooleanSupplier hasRoom, Runnable onForbidden) {
+        this.onForbidden = onForbidden;
         this.hasRoom = hasRoom;
         this.site = site;
     }
@@ -68,16 +71,23 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
         context.close();
     }
 
+    /** A named user has none here, since the pages show every range's keys. */
     private static @Nullable Role role(ChannelHandlerContext context) {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         try {
-            return tls == null ? Role.NODE : Tls.roleOf(tls.engine().getSession());
+            if (tls == null) {
+                return Role.NODE;
+            }
+            return Tls.bearerOf(tls.engine().getSession()) instanceof Role role ? role : null;
         } catch (StillframeException noRole) {
             return null;
         }
     }
 
-    private static void send(ChannelHandlerContext context, HttpAnswer page) {
+    private void send(ChannelHandlerContext context, HttpAnswer page) {
+        if (page.status().equals(FORBIDDEN)) {
+            onForbidden.run();
+        }
         FullHttpResponse response =
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, page.status(), Unpooled.wrappedBuffer(page.body()));
         response.headers()

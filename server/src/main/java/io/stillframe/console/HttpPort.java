@@ -42,9 +42,17 @@ final class HttpPort extends ChannelInitializer<Channel> {
                 channel.eventLoop().schedule(() -> channel.close(), CONNECTION_SECONDS_MAX, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> deadline.cancel(false));
         if (tls != null) {
-            channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.OPTIONAL));
+            channel.pipeline().addLast(tls.newServerHandler(channel, ClientAuth.OPTIONAL));
         }
-        channel.pipeline().addLast(new HttpServerCodec(), new Exchange(site, () -> tryAdmit(channel)));
+        channel.pipeline()
+                .addLast(
+                        new HttpServerCodec(), new Exchange(site, () -> tryAdmit(channel), () -> noteRefusal(channel)));
+    }
+
+    private void noteRefusal(Channel channel) {
+        if (tls != null) {
+            tls.noteRefusal(channel.remoteAddress(), "the HTTP port needs a role's certificate");
+        }
     }
 
     private boolean tryAdmit(Channel asking) {

@@ -5,18 +5,18 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.NetUtil;
 import io.netty.util.ReferenceCountUtil;
+import io.stillframe.net.Addresses;
+import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.StillframeException;
-import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Lets a new connection in, once there is room for it and its role is known. */
+/** Lets a new connection in, once there is room for it and it has shown who it is. */
 final class Doorman extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Doorman.class);
 
@@ -60,7 +60,7 @@ final class Doorman extends ChannelInboundHandlerAdapter {
 
     private void admitByCertificate(ChannelHandlerContext context, SslHandler tls) {
         try {
-            admit(context, Tls.roleOf(tls.engine().getSession()), this::waitedSinceHandshakeNanos);
+            admit(context, Tls.bearerOf(tls.engine().getSession()), this::waitedSinceHandshakeNanos);
         } catch (StillframeException e) {
             refuse(context, "NOPERM " + e.getMessage());
         }
@@ -71,18 +71,25 @@ final class Doorman extends ChannelInboundHandlerAdapter {
         return Math.min(stalls.waitedNanos(), System.nanoTime() - acceptedNanos);
     }
 
-    private void admit(ChannelHandlerContext context, Role role, LongSupplier waitedNanos) {
-        if (!gateway.clients().tryAdd(role)) {
+    private void admit(ChannelHandlerContext context, Bearer bearer, LongSupplier waitedNanos) {
+        RedisSession session = new RedisSession(
+                gateway, bearer, Addresses.ofPeer(context.channel().remoteAddress()));
+        if (!gateway.clients().tryAdd(session.pass().role())) {
             refuse(context, "ERR max number of clients reached");
             return;
         }
         gateway.lobby().leave(context.channel());
         context.channel().closeFuture().addListener(_ -> gateway.clients().remove());
-        String peer = NetUtil.toSocketAddressString(
-                (InetSocketAddress) context.channel().remoteAddress());
-        RedisSession session = new RedisSession(gateway, role, peer);
         context.pipeline()
-                .replace(this, "redis", new RedisConnection(context.channel(), gateway, session, backend, waitedNanos));
+                .replace(
+                        this,
+                        "redis",
+                        new RedisConnection(
+                                context.channel(),
+                                gateway,
+                                session,
+                                bearer instanceof Role ? backend : new GuardedBackend(backend, session.pass()),
+                                waitedNanos));
     }
 
     private static void refuse(ChannelHandlerContext context, String error) {

@@ -8,6 +8,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.stillframe.access.Guard;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.machine.Ports;
@@ -39,8 +40,9 @@ public final class Gateway implements AutoCloseable {
             String address,
             @Nullable Tls tls,
             GatewayLimits limits,
+            Guard guard,
             Function<Loop, Backend> newBackend) {
-        state = new GatewayState(limits);
+        state = new GatewayState(limits, guard);
         for (Loop loop : loops.all()) {
             backends.put(loop, newBackend.apply(loop));
             LoopStalls ofLoop = new LoopStalls(loop::nanoTime);
@@ -63,7 +65,7 @@ public final class Gateway implements AutoCloseable {
     /**
      * Returns once the address is bound, so call it off the loops.
      *
-     * @param tls if given, a connection needs a client certificate, which decides its role
+     * @param tls if given, a connection needs a client certificate, which decides its rights
      * @param cluster how the gateway reaches the cluster: this node's own address is enough
      * @param self the node, so that nodes of another cluster refuse its requests
      */
@@ -71,6 +73,7 @@ public final class Gateway implements AutoCloseable {
             NettyEnvironment environment,
             String address,
             @Nullable Tls tls,
+            Guard guard,
             ClientOptions cluster,
             Self self,
             LocalReads atHand) {
@@ -83,6 +86,7 @@ public final class Gateway implements AutoCloseable {
                 address,
                 tls,
                 GatewayLimits.of(environment.memory()),
+                guard,
                 loop -> ClientBackend.open(environment, loop, largeLoop, unlimited, self, atHand));
     }
 
@@ -133,7 +137,7 @@ public final class Gateway implements AutoCloseable {
             return;
         }
         if (tls != null) {
-            channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
+            channel.pipeline().addLast(tls.newServerHandler(channel, ClientAuth.REQUIRE));
         }
         channel.pipeline()
                 .addLast(new Doorman(

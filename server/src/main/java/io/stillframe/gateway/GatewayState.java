@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.access.Guard;
 import io.stillframe.environment.ClientCount;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.flow.MemoryBudget;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What the connections of all loops share. */
 final class GatewayState {
     private final GatewayLimits limits;
+    private final Guard guard;
     private final ScanCommand scanCommand;
     private final AtomicLong lastConnectionId = new AtomicLong();
     private final ClientCount clients;
@@ -22,6 +24,11 @@ final class GatewayState {
     record CommandBudgets(MemoryBudget small, MemoryBudget large) {}
 
     GatewayState(GatewayLimits limits) {
+        this(limits, Guard.withoutLog());
+    }
+
+    GatewayState(GatewayLimits limits, Guard guard) {
+        this.guard = guard;
         this.limits = limits;
         clients = new ClientCount(limits.connectionsMax());
         lobby = new Lobby(limits.connectionsMax());
@@ -37,6 +44,10 @@ final class GatewayState {
 
     GatewayLimits limits() {
         return limits;
+    }
+
+    Guard guard() {
+        return guard;
     }
 
     ScanCommand scanCommand() {

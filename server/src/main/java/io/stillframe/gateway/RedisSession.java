@@ -1,7 +1,10 @@
 package io.stillframe.gateway;
 
+import io.stillframe.access.Pass;
+import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.StillframeException;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one connection's requests into operations, in the order in which they arrived. */
@@ -16,15 +19,15 @@ final class RedisSession {
 
     private final GatewayState gateway;
     private final ConnectionCommands connection;
-    private final Role role;
+    private final Pass pass;
     private final ConnectionMemory memory;
     private Transaction transaction = new Transaction();
     private boolean ended;
 
-    RedisSession(GatewayState gateway, Role role, String peerAddress) {
+    RedisSession(GatewayState gateway, Bearer bearer, String peerAddress) {
         this.gateway = gateway;
-        this.role = role;
-        memory = new ConnectionMemory(gateway, role);
+        pass = gateway.guard().passFor(bearer, peerAddress);
+        memory = new ConnectionMemory(gateway, pass.role());
         connection = new ConnectionCommands(gateway.nextConnectionId(), peerAddress);
     }
 
@@ -36,6 +39,10 @@ final class RedisSession {
     /** Whether the connection must close after the reply to the request last interpreted. */
     boolean hasEnded() {
         return ended;
+    }
+
+    Pass pass() {
+        return pass;
     }
 
     ConnectionMemory memory() {
@@ -89,10 +96,7 @@ final class RedisSession {
         if (!command.accepts(1 + arguments.remaining())) {
             throw Refusal.arity(command.label());
         }
-        if (command.access == Command.Access.WRITE && role == Role.READ) {
-            throw new Refusal("NOPERM this certificate's role may only read; '" + command.label()
-                    + "' needs a certificate with the write role");
-        }
+        requireRole(command);
         if (command == Command.WATCH) {
             hold(heldBytes);
         }
@@ -107,6 +111,16 @@ final class RedisSession {
                 yield QUEUED;
             }
         };
+    }
+
+    private void requireRole(Command command) {
+        try {
+            pass.requireRole(command.access == Command.Access.WRITE ? Role.WRITE : Role.READ, command.name());
+        } catch (StillframeException refusal) {
+            // Nobody without rights keeps one of the node's connections.
+            ended = pass.isVoid();
+            throw new Refusal(refusal.code() + " " + refusal.getMessage());
+        }
     }
 
     /** A command that needs nothing from the store is kept as its finished reply, which may be far the larger. */

@@ -20,8 +20,8 @@ final class ScanCursors {
     private final long bytesMax;
     private long bytes;
 
-    /** Starts at random, so that a cursor from another node, or from before a restart, is not taken for one of ours. */
-    private long lastCursor = new SecureRandom().nextLong(1L << 52);
+    /** Cursors are random, so that none is taken for another node's, and no user finds another's. */
+    private final SecureRandom random = new SecureRandom();
 
     record Position(Key resume, long asOf) {
         private int heldBytes() {
@@ -34,12 +34,15 @@ final class ScanCursors {
     }
 
     synchronized long add(Position position) {
-        positions.put(++lastCursor, position);
+        long cursor;
+        do {
+            cursor = random.nextLong(1, 1L << 53);
+        } while (positions.putIfAbsent(cursor, position) != null);
         bytes += position.heldBytes();
         while (bytes > bytesMax) {
             bytes -= positions.pollFirstEntry().getValue().heldBytes();
         }
-        return lastCursor;
+        return cursor;
     }
 
     synchronized Position find(long cursor) {

@@ -90,6 +90,9 @@ final class Task {
             if (failure == null) {
                 onReply.accept(write.replyTo(written));
                 read.read(backend, written.timestamp() - 1, whenDone);
+            } else if (Futures.codeOf(failure) == ErrorCode.NOPERM) {
+                onReply.accept(Reply.failure(failure));
+                read.read(backend, Request.LATEST, whenDone);
             } else {
                 read.failReads(failure);
                 onReply.accept(Reply.failure(failure));
@@ -119,7 +122,7 @@ final class Task {
     private void failReads(Throwable failure) {
         refuse(
                 switch (Futures.codeOf(failure)) {
-                    case OVERLOADED -> Reply.failure(failure);
+                    case OVERLOADED, NOPERM -> Reply.failure(failure);
                     default -> new Reply.Failure(ErrorCode.UNAVAILABLE + " " + Futures.messageOf(failure));
                 });
     }

@@ -82,7 +82,7 @@ final class NettyNetwork implements ServerNetwork {
             channels.add(channel);
             lobby.enter(channel);
             if (tls != null) {
-                channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), ClientAuth.REQUIRE));
+                channel.pipeline().addLast(tls.newServerHandler(channel, ClientAuth.REQUIRE));
             }
             NettyLoop loop = new NettyLoop(channel.eventLoop(), onFailure);
             NettyConnection.accepted(loop, unsent, acceptor)

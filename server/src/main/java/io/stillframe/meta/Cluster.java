@@ -1,5 +1,6 @@
 package io.stillframe.meta;
 
+import io.stillframe.access.AuditLog;
 import io.stillframe.environment.Tuning;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -24,6 +25,9 @@ public interface Cluster {
     Loop loop();
 
     Tuning tuning();
+
+    /** This node's. Any thread may use it. */
+    AuditLog auditLog();
 
     /** The last settings that this node heard of, kept through restarts. */
     Settings settings();

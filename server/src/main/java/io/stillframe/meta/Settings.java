@@ -1,6 +1,7 @@
 package io.stillframe.meta;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.stillframe.access.User;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -14,19 +15,22 @@ import java.util.TreeMap;
  * @param changed the settings that have been set, as written
  * @param borrowed the names of those that only an unfinished or abandoned restore has set. They are in the same row, so
  *     that an operator's value never passes for a restore's
+ * @param users the named users, revoked ones included. They reach the nodes as settings do, but no backup holds them
  */
 public record Settings(
         long version,
         SortedMap<String, String> changed,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> borrowed) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> borrowed,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, User> users) {
     public static final Settings DEFAULTS = new Settings(0, Collections.emptySortedMap());
 
     public Settings {
         borrowed = Objects.requireNonNullElse(borrowed, List.of());
+        users = Objects.requireNonNullElse(users, Collections.emptySortedMap());
     }
 
     public Settings(long version, SortedMap<String, String> changed) {
-        this(version, changed, List.of());
+        this(version, changed, List.of(), Collections.emptySortedMap());
     }
 
     public <T> T get(Setting<T> setting) {
@@ -45,6 +49,12 @@ public record Settings(
         return next(next, borrowed.stream().filter(other -> !other.equals(name)).toList());
     }
 
+    public Settings withUser(String name, User user) {
+        SortedMap<String, User> next = new TreeMap<>(users);
+        next.put(name, user);
+        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next));
+    }
+
     /**
      * Takes a backup's values in place of those that were borrowed before, except where an operator has set one. The
      * version rises only if that changes something.
@@ -60,6 +70,6 @@ public record Settings(
     }
 
     private Settings next(SortedMap<String, String> values, List<String> nextBorrowed) {
-        return new Settings(version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed);
+        return new Settings(version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users);
     }
 }

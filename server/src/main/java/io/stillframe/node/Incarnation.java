@@ -1,5 +1,7 @@
 package io.stillframe.node;
 
+import io.stillframe.access.AuditFile;
+import io.stillframe.access.Guard;
 import io.stillframe.archive.destination.Destinations;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.console.Console;
@@ -52,6 +54,12 @@ final class Incarnation {
         Tls tls = options.certsDir() == null ? null : Tls.load(options.certsDir(), Role.NODE);
         int networkThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, NETWORK_THREADS_MAX);
         NettyEnvironment environment = new NettyEnvironment(networkThreads, tls, cause -> halt(directory, cause));
+        AuditFile audit = new AuditFile(options.auditLog());
+        Guard guard = new Guard(audit, tls != null);
+        if (tls != null) {
+            tls.onRefusal(guard::noteStranger);
+        }
+        closers.push(audit::close);
         closers.push(directory::closeStore);
         closers.push(environment::close);
         try {
@@ -59,6 +67,7 @@ final class Incarnation {
             Supplier<List<String>> warnings = tls == null ? List::of : watchCertificates(tls);
             Consumer<Cluster> onJoined = cluster -> {
                 cluster.reportWarnings(warnings);
+                cluster.reportWarnings(audit::warnings);
                 SetAsideData.watch(
                         cluster, options.dir(), directory::use, environment.newBackgroundWorkers("set-aside", 1));
             };
@@ -75,6 +84,7 @@ final class Incarnation {
                             listener,
                             options.singleNode(),
                             Release.CURRENT),
+                    guard,
                     new Node.Watcher(
                             onJoined.andThen(console::attach), console::recordWrite, console.requestWatcher()));
             closers.push(node::close);
@@ -83,7 +93,13 @@ final class Incarnation {
             closers.push(console::close);
             ClientOptions self = ClientOptions.of(endpoints.advertised());
             gateway = Gateway.start(
-                    environment, endpoints.listen(NodeOptions.RESP_PORT_OFFSET), tls, self, node, this::latestAtHand);
+                    environment,
+                    endpoints.listen(NodeOptions.RESP_PORT_OFFSET),
+                    tls,
+                    guard,
+                    self,
+                    node,
+                    this::latestAtHand);
             closers.push(gateway::close);
             node.serving().thenRun(gateway::warmUp);
         } catch (RuntimeException failure) {

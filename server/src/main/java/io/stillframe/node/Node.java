@@ -1,5 +1,7 @@
 package io.stillframe.node;
 
+import io.stillframe.access.Guard;
+import io.stillframe.access.NoteBackupDeletion;
 import io.stillframe.disk.FailedReadException;
 import io.stillframe.environment.Environment;
 import io.stillframe.governor.Governor;
@@ -10,6 +12,7 @@ import io.stillframe.meta.Join;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.StillframeException;
@@ -49,6 +52,7 @@ public final class Node implements Self {
     private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(10);
 
     private final NodeConfig config;
+    private final Guard guard;
     private final Watcher watcher;
     private final Loop loop;
     private final NodeFiles files;
@@ -66,13 +70,14 @@ public final class Node implements Self {
     /** Hears of the cluster on the control loop, before the node can lead, and of served writes on any thread. */
     record Watcher(Consumer<Cluster> onJoined, Consumer<WriteTrace> onWrite, RequestWatcher requests) {}
 
-    private Node(NodeConfig config, Watcher watcher) {
+    private Node(NodeConfig config, Guard guard, Watcher watcher) {
+        this.guard = guard;
         this.watcher = watcher;
         this.config = config;
         Environment environment = config.environment();
         loop = environment.newLoop("control");
         files = new NodeFiles(config.disk(), environment.newWorkers("files", 1), loop);
-        server = new RpcServer(environment, this, watcher.requests());
+        server = new RpcServer(environment, this, guard, watcher.requests());
         loop.repeat(RpcServer.REVIEW_PERIOD, server::reviewBacklogs);
         caller = new RpcCaller(environment, loop, this);
         enrolment = files.load(Identity.blank(environment.newRandom(), config.address()))
@@ -81,11 +86,11 @@ public final class Node implements Self {
 
     /** Returns once it listens, and goes on starting in the background. */
     public static Node start(NodeConfig config) {
-        return start(config, new Watcher(_ -> {}, _ -> {}, RequestWatcher.NONE));
+        return start(config, Guard.withoutLog(), new Watcher(_ -> {}, _ -> {}, RequestWatcher.NONE));
     }
 
-    static Node start(NodeConfig config, Watcher watcher) {
-        Node node = new Node(config, watcher);
+    static Node start(NodeConfig config, Guard guard, Watcher watcher) {
+        Node node = new Node(config, guard, watcher);
         node.listen();
         node.loop.execute(node::boot);
         return node;
@@ -208,6 +213,11 @@ public final class Node implements Self {
 
     private void listen() {
         server.onCall(Admin.Describe.class, Role.READ, _ -> CompletableFuture.completedFuture(describe()))
+                .onCall(
+                        NoteBackupDeletion.class,
+                        Role.ADMIN,
+                        loop,
+                        _ -> CompletableFuture.completedFuture(new Call.Ok()))
                 .onCall(Admin.Init.class, Role.ADMIN, call -> init(false, call.nodes()))
                 .onCall(Admin.InitForRestore.class, Role.ADMIN, call -> init(true, call.nodes()))
                 .onCall(Enrolment.FormCluster.class, Role.NODE, call -> form(false, call.nodes()))
@@ -308,6 +318,8 @@ public final class Node implements Self {
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
                 .whenComplete((_, _) -> {
                     LOG.info("Node {} is serving at {}", nodeId(), config.address());
+                    // Not before, since users may have been revoked while the node was down.
+                    started.agent().watchSettings(settings -> guard.setUsers(settings.users()));
                     serving.complete(null);
                 });
     }

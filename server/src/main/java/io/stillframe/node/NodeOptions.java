@@ -27,7 +27,8 @@ public record NodeOptions(
         List<Integer> lostNodes,
         boolean insecure,
         @Nullable Path certsDir,
-        long memoryBytes) {
+        long memoryBytes,
+        Path auditLog) {
     public static final int RESP_PORT_OFFSET = 1;
     public static final int HTTP_PORT_OFFSET = 2;
 }

@@ -1,5 +1,6 @@
 package io.stillframe.security;
 
+import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -44,20 +46,20 @@ record Authority(Credential root) {
 
     static Credential newRoot() throws GeneralSecurityException, IOException, OperatorCreationException {
         KeyPair keys = newKeys();
-        X509v3CertificateBuilder builder = start(Tls.CA_NAME, keys, ROOT_LIFE)
+        X509v3CertificateBuilder builder = start(Tls.subjectOf(Tls.CA_NAME), keys, ROOT_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
         return new Credential(sign(builder, keys.getPrivate()), keys.getPrivate());
     }
 
     /** Only a node's certificate can serve, so no client can pose as a node. */
-    Credential issue(Role role, List<String> hosts)
+    Credential issue(Bearer bearer, List<String> hosts)
             throws GeneralSecurityException, IOException, OperatorCreationException {
         KeyPair keys = newKeys();
-        KeyPurposeId[] purposes = role == Role.NODE
+        KeyPurposeId[] purposes = bearer == Role.NODE
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
-        X509v3CertificateBuilder builder = start(Tls.nameOf(role), keys, CERTIFICATE_LIFE)
+        X509v3CertificateBuilder builder = start(Tls.subjectOf(bearer), keys, CERTIFICATE_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -66,13 +68,13 @@ record Authority(Credential root) {
                         false,
                         new JcaX509ExtensionUtils()
                                 .createAuthorityKeyIdentifier(root.certificate().getSubjectPublicKeyInfo()));
-        if (role == Role.NODE) {
+        if (bearer == Role.NODE) {
             builder.addExtension(Extension.subjectAlternativeName, false, namesOf(hosts));
         }
         return new Credential(sign(builder, root.key()), keys.getPrivate());
     }
 
-    private static X509v3CertificateBuilder start(String name, KeyPair keys, Duration life)
+    private static X509v3CertificateBuilder start(X500Principal subject, KeyPair keys, Duration life)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
@@ -80,7 +82,7 @@ record Authority(Credential root) {
                         new BigInteger(SERIAL_BITS, RANDOM),
                         Date.from(now.minus(BACKDATING)),
                         Date.from(now.plus(life)),
-                        Tls.subjectOf(name),
+                        subject,
                         keys.getPublic())
                 .addExtension(
                         Extension.subjectKeyIdentifier,

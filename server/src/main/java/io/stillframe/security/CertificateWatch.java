@@ -35,9 +35,9 @@ public final class CertificateWatch {
         if (reloadFailure != null) {
             found.add("keeps its old certificate: " + reloadFailure);
         }
-        tls.expiries().forEach((role, expiry) -> {
+        tls.expiries().forEach((bearer, expiry) -> {
             if (clock.instant().plus(NOTICE).isAfter(expiry)) {
-                found.add(describe(Tls.nameOf(role), expiry));
+                found.add(describe(Tls.nameOf(bearer), expiry));
             }
         });
         found.stream()

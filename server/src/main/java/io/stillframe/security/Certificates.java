@@ -1,5 +1,6 @@
 package io.stillframe.security;
 
+import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.ErrorCode;
@@ -9,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.bouncycastle.operator.OperatorCreationException;
 
@@ -24,11 +24,20 @@ public final class Certificates {
      * @param hosts the nodes' names and addresses, for browsers and Redis clients, which check them; loopback is added
      */
     public static List<Path> create(Path directory, List<String> hosts) {
+        return create(directory, List.of(Role.values()), hosts);
+    }
+
+    /** The same for a named user's certificate. The directory must have the CA. */
+    public static List<Path> createForUser(Path directory, String name) {
+        return create(directory, List.of(new Bearer.NamedUser(name)), List.of());
+    }
+
+    private static List<Path> create(Path directory, List<Bearer> wanted, List<String> hosts) {
         try {
             Files.createDirectories(directory);
             List<Path> made = new ArrayList<>();
-            List<Role> missing = Arrays.stream(Role.values())
-                    .filter(role -> !Credential.exists(directory, Tls.nameOf(role)))
+            List<Bearer> missing = wanted.stream()
+                    .filter(bearer -> !Credential.exists(directory, Tls.nameOf(bearer)))
                     .toList();
             if (missing.isEmpty()) {
                 return made;
@@ -37,8 +46,8 @@ public final class Certificates {
                 made.addAll(Authority.newRoot().write(directory, Tls.CA_NAME));
             }
             Authority authority = new Authority(Credential.read(directory, Tls.CA_NAME));
-            for (Role role : missing) {
-                made.addAll(authority.issue(role, hosts).write(directory, Tls.nameOf(role)));
+            for (Bearer bearer : missing) {
+                made.addAll(authority.issue(bearer, hosts).write(directory, Tls.nameOf(bearer)));
             }
             return made;
         } catch (IOException | GeneralSecurityException | OperatorCreationException | IllegalArgumentException e) {

@@ -112,7 +112,7 @@ class EndedWriteTest extends ModelTestBase {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"DISK_FULL", "TOOLARGE"})
+    @EnumSource(names = {"DISK_FULL", "TOOLARGE", "NOPERM"})
     void aRefusedRetryDoesNotEndAWriteThatMayStillLand(ErrorCode refusal) {
         cluster.interceptor = (node, request, reply) -> reply.accept(
                 request instanceof Request.Attempt

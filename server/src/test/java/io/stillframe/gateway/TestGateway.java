@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.access.Guard;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Tls;
 import java.io.IOException;
@@ -19,7 +20,8 @@ final class TestGateway implements AutoCloseable {
     }
 
     TestGateway(Backend backend, GatewayLimits limits, Tls tls) {
-        gateway = new Gateway(environment.newServerLoops("redis", 2), "127.0.0.1:0", tls, limits, _ -> backend);
+        gateway = new Gateway(
+                environment.newServerLoops("redis", 2), "127.0.0.1:0", tls, limits, Guard.withoutLog(), _ -> backend);
     }
 
     RawClient connect() throws IOException {

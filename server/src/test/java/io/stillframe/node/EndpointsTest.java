@@ -14,7 +14,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EndpointsTest {
     private static Endpoints check(String listen, String advertise, boolean insecure) {
         return Endpoints.of(new NodeOptions(
-                Path.of("unused"), listen, advertise, List.of(), false, "", List.of(), insecure, null, 0));
+                Path.of("unused"),
+                listen,
+                advertise,
+                List.of(),
+                false,
+                "",
+                List.of(),
+                insecure,
+                null,
+                0,
+                Path.of("unused")));
     }
 
     @Test

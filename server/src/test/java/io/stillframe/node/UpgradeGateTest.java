@@ -9,6 +9,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Release;
+import io.stillframe.meta.UserCalls;
 import io.stillframe.net.Network;
 import io.stillframe.node.NodeDisk.Item;
 import io.stillframe.protocol.ErrorCode;
@@ -78,6 +79,14 @@ class UpgradeGateTest {
         found(Release.PREVIOUS);
 
         assertThatThrownBy(() -> cluster.call(new ReadChanges(Span.ALL, 1, null, 1, false)))
+                .hasMessageContaining("finish the upgrade first");
+    }
+
+    @Test
+    void noUserIsMadeWhileAnEarlierLeaderWouldForgetIt() {
+        found(Release.PREVIOUS);
+
+        assertThatThrownBy(() -> cluster.call(new UserCalls.SetUser("ann", List.of(), List.of(), true)))
                 .hasMessageContaining("finish the upgrade first");
     }
 

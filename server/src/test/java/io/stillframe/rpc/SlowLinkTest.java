@@ -25,7 +25,7 @@ class SlowLinkTest {
         }
 
         @Override
-        public Role peerRole() {
+        public Role peer() {
             return Role.NODE;
         }
 

@@ -210,7 +210,7 @@ class TlsTest {
                         ? expired.getSubjectX500Principal()
                         : new Certificate[] {expired});
 
-        assertThatThrownBy(() -> Tls.roleOf(resumed)).hasMessageContaining("has expired");
+        assertThatThrownBy(() -> Tls.bearerOf(resumed)).hasMessageContaining("has expired");
     }
 
     @Test

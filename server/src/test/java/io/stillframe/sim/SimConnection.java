@@ -44,7 +44,7 @@ final class SimConnection implements Connection {
     }
 
     @Override
-    public Role peerRole() {
+    public Role peer() {
         return Role.NODE;
     }
 

@@ -2,6 +2,7 @@ package io.stillframe.backup.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.access.AuditEvent;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
 import io.stillframe.archive.Evidence;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pruning {
     private static final String NOT_DELETED = "could not delete old backups: ";
+    private static final int IDS_PER_EVENT = 40;
 
     /** What a pass found out about the collection. */
     private record Findings(
@@ -99,10 +102,11 @@ final class Pruning {
                     DestinationCheck.requireCollection(archive, schedule.location());
                     if (schedule.keepNanos() > 0) {
                         long keepFrom = keepFrom(Math.min(now - schedule.keepNanos(), roundsFrom), jobs, archive);
-                        archive.deletions()
-                                .prune(
-                                        new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved),
-                                        evidence);
+                        prune(
+                                schedule,
+                                archive,
+                                new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved),
+                                evidence);
                     }
                     archive.deletions().finishDeleting();
                     archive.merges().sweep(now);
@@ -138,6 +142,24 @@ final class Pruning {
                         request(schedule.id());
                     }
                 });
+    }
+
+    /** Runs on a worker. A pass that fails may have deleted some backups. */
+    private void prune(Schedule schedule, Archive archive, Retention retention, Evidence evidence) {
+        try {
+            List<String> ids = archive.deletions().prune(retention, evidence);
+            ids.stream().gather(Gatherers.windowFixed(IDS_PER_EVENT)).forEach(some -> audit(schedule, some, null));
+        } catch (RuntimeException failure) {
+            audit(schedule, List.of(), failure);
+            throw failure;
+        }
+    }
+
+    private void audit(Schedule schedule, List<String> ids, @Nullable Throwable failure) {
+        String node = "node " + term.cluster().nodeId();
+        AuditEvent deletion = AuditEvent.deletion(
+                "schedule:" + schedule.id(), node, schedule.location().uri(), ids);
+        term.cluster().auditLog().record(deletion.ended(failure));
     }
 
     private void note(long id, Findings findings) {

@@ -1,5 +1,6 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.access.AuditLog;
 import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
@@ -218,6 +219,11 @@ public final class Agent implements Cluster, AutoCloseable {
     @Override
     public String clusterId() {
         return config.founding().clusterId();
+    }
+
+    @Override
+    public AuditLog auditLog() {
+        return config.server().auditLog();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.access.AuditLog;
 import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
@@ -69,6 +70,11 @@ final class JobCluster implements Cluster, JobHost, AutoCloseable {
     @Override
     public String clusterId() {
         return agent.clusterId();
+    }
+
+    @Override
+    public AuditLog auditLog() {
+        return agent.auditLog();
     }
 
     @Override

@@ -169,6 +169,7 @@ final class Reporter {
                 config.self().zone(),
                 config.ranges().now(),
                 config.roster().membersVersion(),
+                config.roster().settings().version(),
                 figures.apply(gauges.load()),
                 digest,
                 ranges.changed(),

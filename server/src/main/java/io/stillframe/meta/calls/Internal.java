@@ -80,6 +80,7 @@ public final class Internal {
             String zone,
             long clock,
             long membersVersion,
+            long settingsVersion,
             NodeFigures figures,
             long replicaDigest,
             List<RangeReport> changed,

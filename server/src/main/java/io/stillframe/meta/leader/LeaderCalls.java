@@ -43,6 +43,7 @@ public final class LeaderCalls {
     private final Ranges ranges;
     private final Directory directory;
     private final AddressClaims claims;
+    private final UserCommands users;
     private final boolean singleNode;
 
     public LeaderCalls(
@@ -53,6 +54,7 @@ public final class LeaderCalls {
         this.founding = founding;
         this.ranges = ranges;
         this.directory = leader.catalog.directory();
+        this.users = new UserCommands(cluster, leader, this::nudgeAll);
         this.claims = new AddressClaims(leader.members, caller);
     }
 
@@ -69,6 +71,7 @@ public final class LeaderCalls {
         cluster.forwardToLeader(Admin.MoveLease.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.ListSettings.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.SetSetting.class, Role.ADMIN);
+        UserCommands.forward(cluster);
         // The boundary is checked apart from the merge, which may be sent twice and must then succeed.
         cluster.handle(
                 Admin.MergeRanges.class,
@@ -88,6 +91,7 @@ public final class LeaderCalls {
     }
 
     public void register() {
+        users.register();
         leader.handle(Internal.Report.class, report -> claims.check(report).thenApply(_ -> hear(report)));
         answer(Internal.CheckReplicas.class, call -> leader.catalog.newerThan(call.replicas()));
         leader.handle(
@@ -146,11 +150,12 @@ public final class LeaderCalls {
 
     private Join.Joined join(Join call) {
         leader.upgrade.admit(call);
-        return new Join.Joined(leader.members.join(call).id(), founding, view(0));
+        return new Join.Joined(leader.members.join(call).id(), founding, view(0, 0));
     }
 
     private Internal.News hear(Internal.Report report) {
         leader.members.hear(report);
+        users.hear(report);
         if (leader.upgrade.isDue()) {
             leader.upgrade.note().thenRun(this::nudgeAll);
         }
@@ -161,14 +166,15 @@ public final class LeaderCalls {
                 leader.term(),
                 ranges.now(),
                 leader.durableGcThreshold(),
-                view(report.membersVersion()),
+                view(report.membersVersion(), report.settingsVersion()),
                 expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()),
                 leader.catalog.survey.heardThrough(report.ranges()));
     }
 
-    private ClusterView view(long membersVersion) {
+    /** For a node that has these versions. It ignores settings that are no newer than its own, which can be large. */
+    private ClusterView view(long membersVersion, long settingsVersion) {
         return new ClusterView(
-                leader.settings(),
+                leader.settings().version() > settingsVersion ? leader.settings() : Settings.DEFAULTS,
                 leader.members.changedAfter(membersVersion),
                 directory.metaGroup().voters(),
                 leader.upgrade.reached());

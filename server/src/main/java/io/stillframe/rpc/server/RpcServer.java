@@ -1,5 +1,8 @@
 package io.stillframe.rpc.server;
 
+import io.stillframe.access.AuditLog;
+import io.stillframe.access.Guard;
+import io.stillframe.access.Pass;
 import io.stillframe.environment.ClientCount;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory;
@@ -18,13 +21,11 @@ import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -41,6 +42,7 @@ public final class RpcServer implements AutoCloseable {
     final NodeMemory memory;
     final Backlogs backlogs;
     final ClientCount clients;
+    final Guard guard;
     final RequestWatcher watcher;
     final LongSupplier nanoTime;
 
@@ -57,14 +59,18 @@ public final class RpcServer implements AutoCloseable {
     private volatile @Nullable Function<byte[], Loop> peerHandler;
     private volatile @Nullable AutoCloseable listener;
 
-    private record CallHandler(
-            Class<?> type, Role least, BiFunction<byte[], ByteBuffer, CompletableFuture<?>> answer) {}
+    private record CallHandler(Class<?> type, Role least, Answerer answerer) {}
 
-    public RpcServer(Environment environment, Self self) {
-        this(environment, self, RequestWatcher.NONE);
+    private interface Answerer {
+        CompletableFuture<?> answer(Pass caller, byte[] json, ByteBuffer cargo);
     }
 
-    public RpcServer(Environment environment, Self self, RequestWatcher watcher) {
+    public RpcServer(Environment environment, Self self) {
+        this(environment, self, Guard.withoutLog(), RequestWatcher.NONE);
+    }
+
+    public RpcServer(Environment environment, Self self, Guard guard, RequestWatcher watcher) {
+        this.guard = guard;
         this.watcher = watcher;
         this.nanoTime = environment::steadyNanos;
         this.network = environment.network();
@@ -76,7 +82,11 @@ public final class RpcServer implements AutoCloseable {
         largeRequests = environment.newWorkers("large-request", 1);
     }
 
-    /** The handler gets only valid requests that the caller's role allows, and answers each exactly once. */
+    public AuditLog auditLog() {
+        return guard.log();
+    }
+
+    /** The handler gets only valid requests that the caller's rights allow, and answers each exactly once. */
     public RpcServer onRequest(BiConsumer<Request, Consumer<Response>> handler) {
         requestHandler = handler;
         return this;
@@ -106,8 +116,13 @@ public final class RpcServer implements AutoCloseable {
         CallHandler added = new CallHandler(
                 type,
                 least,
-                (json, cargo) -> CompletableFuture.completedFuture(json)
-                        .thenComposeAsync(_ -> handler.apply(decode(type, json, cargo)), executor));
+                (caller, json, cargo) -> CompletableFuture.completedFuture(json)
+                        .thenComposeAsync(
+                                _ -> {
+                                    C call = decode(type, json, cargo);
+                                    return caller.call(call, least, self.nodeId(), () -> handler.apply(call));
+                                },
+                                executor));
         callHandlers.merge(type.getSimpleName(), added, (old, _) -> {
             if (old.type != type) {
                 throw new IllegalArgumentException(type + " has the same name on the wire as " + old.type);
@@ -155,27 +170,19 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
-    CompletableFuture<?> answer(Role caller, String name, byte[] json, ByteBuffer cargo) {
+    CompletableFuture<?> answer(Pass caller, String name, byte[] json, ByteBuffer cargo) {
         CallHandler handler = callHandlers.get(name);
         if (handler == null) {
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE,
                     "the node does not serve " + name + ": it is starting, or of an older version");
         }
-        requireRole(caller, handler.least);
-        return handler.answer.apply(json, cargo);
+        caller.requireRole(handler.least, name);
+        return handler.answerer.answer(caller, json, cargo);
     }
 
     private static <C> C decode(Class<C> type, byte[] json, ByteBuffer cargo) {
         C call = Json.fromBytes(json, type);
         return call instanceof Call.WithCargo<?> laden ? type.cast(laden.withCargo(cargo)) : call;
-    }
-
-    static void requireRole(Role caller, Role least) {
-        if (caller.compareTo(least) < 0) {
-            String reason =
-                    "this needs the %s role, and the certificate in use has the %s role".formatted(least, caller);
-            throw new StillframeException(ErrorCode.NOPERM, reason.toLowerCase(Locale.ROOT));
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.stillframe.rpc.server;
 
+import io.stillframe.access.Pass;
 import io.stillframe.environment.CargoBuffers;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
@@ -19,8 +20,10 @@ import io.stillframe.rpc.Hello;
 import io.stillframe.runtime.Futures;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,9 @@ final class ServerConnection implements Network.Receiver {
 
     private final RpcServer server;
     private final Connection connection;
+    private final Pass pass;
+    private final LongSupplier clock;
+    private final BiConsumer<Request, Consumer<Response>> ranges;
     private final Backlogs.Parts backlogs;
     private final Responder ownLoop = new Responder();
     private volatile Phase phase = Phase.GREETING;
@@ -54,6 +60,9 @@ final class ServerConnection implements Network.Receiver {
     ServerConnection(RpcServer server, Connection connection) {
         this.server = server;
         this.connection = connection;
+        pass = server.guard.passFor(connection.peer(), connection.peerAddress());
+        clock = server.self::now;
+        ranges = server::serve;
         backlogs = server.backlogs.new Parts();
     }
 
@@ -101,7 +110,7 @@ final class ServerConnection implements Network.Receiver {
             byte[] frame = new byte[frameBytes];
             return new Network.Tail(ByteBuffer.wrap(frame), _ -> onFrame(frame));
         }
-        boolean fromNode = phase == Phase.REQUESTS && !counted && connection.peerRole() == Role.NODE;
+        boolean fromNode = phase == Phase.REQUESTS && !counted && pass.role() == Role.NODE;
         int bytes = fromNode ? Frames.cargoBytes(start, frameBytes) : 0;
         if (bytes <= 0) {
             return null;
@@ -135,7 +144,7 @@ final class ServerConnection implements Network.Receiver {
 
     private void greet(Hello caller) {
         if (caller.opensLink()) {
-            RpcServer.requireRole(connection.peerRole(), Role.NODE);
+            pass.requireRole(Role.NODE, "OpenLink");
         }
         Hello own = Hello.of(server.self, RangeDescriptor.NO_NODE);
         String objection = own.objectionTo(caller);
@@ -144,7 +153,7 @@ final class ServerConnection implements Network.Receiver {
             return;
         }
         if (isApplication(caller)) {
-            counted = server.clients.tryAdd(connection.peerRole());
+            counted = server.clients.tryAdd(pass.role());
             if (!counted) {
                 refuse(
                         "the node has no room for more than %d clients; close some, or raise its limit on open files and its heap"
@@ -159,7 +168,7 @@ final class ServerConnection implements Network.Receiver {
 
     /** Nodes and operators get in however many applications there are. Without TLS, only the hello tells them apart. */
     private boolean isApplication(Hello caller) {
-        return switch (connection.peerRole()) {
+        return switch (pass.role()) {
             case READ, WRITE -> true;
             case ADMIN -> false;
             case NODE -> caller.application();
@@ -225,7 +234,7 @@ final class ServerConnection implements Network.Receiver {
                 respond(id, response);
             });
             boolean isRead = request instanceof Request.Get || request instanceof Request.Scan;
-            server.serve(request, isRead && id % TIMED_ONE_IN == 0 ? timed(request, reply) : reply);
+            pass.serve(request, clock, ranges, isRead && id % TIMED_ONE_IN == 0 ? timed(request, reply) : reply);
         }
     }
 
@@ -241,7 +250,7 @@ final class ServerConnection implements Network.Receiver {
 
     /** Returns the request's size. */
     private int check(Request request) {
-        RpcServer.requireRole(connection.peerRole(), leastRole(request));
+        pass.admit(request);
         int size = Validation.check(request);
         if (size > server.memory.requestBytesMax() || Validation.keyCount(request) > server.memory.requestKeysMax()) {
             throw new StillframeException(ErrorCode.TOOLARGE, server.memory.tooLarge());
@@ -259,7 +268,7 @@ final class ServerConnection implements Network.Receiver {
             onEnd.run();
             return;
         }
-        Futures.attempt(() -> server.answer(connection.peerRole(), name, json, cargo)
+        Futures.attempt(() -> server.answer(pass, name, json, cargo)
                         .thenApply(reply -> Frames.reply(id, server.self.now(), reply)))
                 .whenComplete((frame, failure) -> {
                     backlog.finish(cost);
@@ -321,15 +330,5 @@ final class ServerConnection implements Network.Receiver {
             respondOrClose(id, backlog.refusal());
         }
         return admitted;
-    }
-
-    private static Role leastRole(Request request) {
-        return switch (request) {
-            case Request.Get _, Request.Time _ -> Role.READ;
-            case Request.Attempt _ -> Role.WRITE;
-            case Request.Scan scan -> scan.restoreJob() == Request.NO_JOB ? Role.READ : Role.NODE;
-            case Request.Fence _, Request.Load _, Request.Discard _, Request.Unfence _, Request.OfTransaction _ ->
-                Role.NODE;
-        };
     }
 }

@@ -204,6 +204,7 @@ final class StandIn implements Self {
                 "",
                 System.currentTimeMillis() * 1_000_000,
                 roster.membersVersion(),
+                roster.settings().version(),
                 figures,
                 digests.get(nodeId()),
                 ranges.changed(),

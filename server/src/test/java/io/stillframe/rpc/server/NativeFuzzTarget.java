@@ -33,7 +33,7 @@ public final class NativeFuzzTarget {
         }
 
         @Override
-        public Role peerRole() {
+        public Role peer() {
             return Role.NODE;
         }
 

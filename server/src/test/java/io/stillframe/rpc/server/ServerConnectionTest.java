@@ -52,13 +52,14 @@ class ServerConnectionTest implements AutoCloseable {
     /** The caller's side of a connection, without a network. */
     private final class Wire implements Connection {
         final List<byte[]> answers = new ArrayList<>();
-        final Network.Receiver node = server.accept(this);
+        final Network.Receiver node;
         private final Role role;
         int frameBytesMax = Integer.MAX_VALUE;
         boolean closed;
 
         Wire(Role role) {
             this.role = role;
+            node = server.accept(this);
         }
 
         Wire greet(Hello hello) {
@@ -95,7 +96,7 @@ class ServerConnectionTest implements AutoCloseable {
         }
 
         @Override
-        public Role peerRole() {
+        public Role peer() {
             return role;
         }
 

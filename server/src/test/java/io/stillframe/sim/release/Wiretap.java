@@ -1,6 +1,7 @@
 package io.stillframe.sim.release;
 
 import io.stillframe.environment.ServerNetwork;
+import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.rpc.FrameKind;
@@ -87,8 +88,8 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
         }
 
         @Override
-        public Role peerRole() {
-            return connection.peerRole();
+        public Bearer peer() {
+            return connection.peer();
         }
 
         @Override

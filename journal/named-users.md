@@ -1,0 +1,49 @@
+# Named users and the audit log
+
+## The problem
+
+In a trial of 0.6.0 as a payments team would use it, three roles covered all keys, and no certificate could be revoked. A changed
+setting, a refused write and a deletion of backups left no line on any node. The options below were reasoned, not built.
+
+## Where rights live
+
+| Way | Outcome |
+|---|---|
+| In the certificate, with revocation lists | Each change needs new files on many machines, and open connections keep what they had |
+| In the metadata group, looked up for each connection | Reads and writes would stop with that group |
+| **In the settings' row** | Chosen. Every node already gets it at once, and keeps it through restarts. Reports now say which version they have, so it is sent only when it changes, and `user revoke` can name the nodes that lack it |
+
+A node that is cut off keeps the old rights. Making rights a lease would close that gap, but would stop every named user whenever the metadata group is down.
+
+Revocation is by name, and for good. Revoking all certificates issued before some time would rest on wall clocks, and certificates are backdated by a day.
+
+Backups leave users out. Restoring them would bring back one who was revoked since.
+
+A user's subject is `CN=NAME,OU=users,O=Stillframe`. Version 0.6.0 compares whole subjects with its four roles', so it refuses even a user called `admin`. A role's
+subject with the name in an extension would have given that user the role there.
+
+## One place
+
+The Redis gateway reaches the cluster as a node, through clients that all connections share, so the ranges cannot tell who asks. Checking each Redis command would
+miss the next one added. So both ports ask the connection's `Pass`: the native port for each request and call, and the gateway beneath all commands, where only a get, scan, write or feed is left.
+
+## Routes are keys
+
+A range starts at a real key, such as a card number, and the Java client fetches routes. Cutting each route to the user's prefixes is not enough: asking for
+the range id of any key finds the bounds by halving. So a key outside the prefixes is never looked up, and gets a made-up route to the node that was asked.
+
+Refusing such lookups was the first idea. But a client looks up the empty key when it starts, and walks all ranges for `now()`. The log would have filled with refusals
+that no user caused, and would have shown a forbidden put as a lookup.
+
+The client needed two changes. A route of the same generation can now be wider than the cached one. And it took `NOPERM` to hold for every attempt at a write, which is
+false once rights can go between two attempts: it would have said that nothing was written.
+
+A scan beyond the prefixes is refused. Filtering would make a partial answer look whole.
+
+## The log
+
+Refusing administration while the log cannot be written would make it complete, but a full disk could then not be mended. So nothing waits, and what finds no room is counted.
+Refusals may take only half of the queue, and each caller's are limited, or anyone could rotate the evidence away.
+
+`backup delete` runs without a cluster. A record in the collection would be the natural place, but whoever can delete backups can delete that too.
+It logs where it runs, and tells a node if it knows of one.

@@ -1,0 +1,126 @@
+package io.stillframe.access;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
+import io.stillframe.runtime.Futures;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of an audit log. Its size is bounded, whatever it tells of.
+ *
+ * @param details a JSON object
+ */
+public record AuditEvent(
+        String who,
+        String from,
+        String action,
+        @Nullable String details,
+        String outcome,
+        @Nullable String reason) {
+    private static final String REFUSED = "refused";
+    private static final int REASON_LENGTH_MAX = 512;
+    private static final int DETAILS_LENGTH_MAX = 4096;
+    private static final Pattern URI_PASSWORD = Pattern.compile("://[^\"\\\\@:/]{0,256}:[^\"\\\\@]{0,256}@");
+
+    /** Administrators' calls that change nothing, or are small steps of a job whose start is logged. Commands repeat them often. */
+    private static final Set<String> ROUTINE = Set.of(
+            "ListJobs",
+            "ListSavedUnsettled",
+            "ListSchedules",
+            "ListSettings",
+            "ListUsers",
+            "ShowCoverage",
+            "ShowJob",
+            "ListMissingRows",
+            "OpenBatch",
+            "SendRows",
+            "LoadBatch");
+
+    /** Writes only ASCII, so that no user's text can end a line or steer a terminal. */
+    private static final ObjectWriter WRITER = Json.MAPPER
+            .copy()
+            .registerModule(new SimpleModule().addSerializer(Key.class, ToStringSerializer.instance))
+            .writer()
+            .with(JsonWriteFeature.ESCAPE_NON_ASCII);
+
+    private record Deletion(String collection, List<String> ids) {}
+
+    /** The start of a deletion of backups. */
+    public static AuditEvent deletion(String who, String from, String collection, List<String> ids) {
+        return start(who, from, "DeleteBackups", new Deletion(collection, ids));
+    }
+
+    static AuditEvent start(String who, String from, String action, Object details) {
+        String json = URI_PASSWORD.matcher(toJson(details)).replaceAll("://");
+        String bounded =
+                json.length() <= DETAILS_LENGTH_MAX ? json : toJson(Map.of("beginning", cut(json, DETAILS_LENGTH_MAX)));
+        return new AuditEvent(who, from, action, bounded, "started", null);
+    }
+
+    static AuditEvent refusal(String who, String from, String action, String reason) {
+        return new AuditEvent(who, from, action, null, REFUSED, cut(reason, REASON_LENGTH_MAX));
+    }
+
+    static AuditEvent omission(String who, long events) {
+        return new AuditEvent(who, "", "Omit", toJson(Map.of("events", events)), "omitted", null);
+    }
+
+    static boolean isRoutine(String call) {
+        return ROUTINE.contains(call);
+    }
+
+    public AuditEvent ended(@Nullable Throwable failure) {
+        if (failure == null) {
+            return new AuditEvent(who, from, action, details, "ok", null);
+        }
+        String message = String.valueOf(Futures.unwrap(failure).getMessage());
+        String shown = cut(URI_PASSWORD.matcher(message).replaceAll("://"), REASON_LENGTH_MAX);
+        return new AuditEvent(who, from, action, details, "failed", shown);
+    }
+
+    boolean isRefusal() {
+        return outcome.equals(REFUSED);
+    }
+
+    String toLine(Instant time) {
+        ObjectNode line = Json.MAPPER
+                .createObjectNode()
+                .put("time", time.toString())
+                .put("who", who)
+                .put("from", from)
+                .put("action", action);
+        if (details != null) {
+            line.putRawValue("details", new RawValue(details));
+        }
+        line.put("outcome", outcome);
+        if (reason != null) {
+            line.put("reason", reason);
+        }
+        return toJson(line) + "\n";
+    }
+
+    private static String cut(String text, int lengthMax) {
+        return text.length() <= lengthMax ? text : text.substring(0, lengthMax) + "...";
+    }
+
+    private static String toJson(Object value) {
+        try {
+            return WRITER.writeValueAsString(value);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

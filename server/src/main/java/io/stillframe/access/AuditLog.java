@@ -1,0 +1,6 @@
+package io.stillframe.access;
+
+/** Takes events from any thread, and never waits. */
+public interface AuditLog {
+    void record(AuditEvent event);
+}

@@ -1,0 +1,122 @@
+package io.stillframe.access;
+
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindLeaders;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Locate;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps other keys out of what a confined user is told. A range's bounds are somebody's keys, so they are cut to the
+ * user's own. Nothing is looked up for a key outside those, since a search by halves would then find the bounds.
+ */
+record Blinds(KeySet readable) {
+    private static final long MADE_UP_RANGE = Long.MAX_VALUE;
+
+    /** A client asks the time of any range on its way, and must get as far as the request that is refused. */
+    @Nullable
+    Response answerInstead(Request request, long now) {
+        return request instanceof Request.Time time && !readable.contains(time.routingKey())
+                ? new Response.Done(now, readable.gapAt(time.routingKey()))
+                : null;
+    }
+
+    /** Hidden keys all seem to be on this node. A client that has true routes for some of them takes only the narrow one. */
+    Locate.@Nullable Reply answerInstead(Call<?> call, int node) {
+        if (call instanceof Locate(Key key, int _) && !readable.contains(key)) {
+            return new Locate.Reply(
+                    List.of(madeUp(new Span(key, key.next()), node), madeUp(readable.gapAt(key), node)), Map.of());
+        }
+        return null;
+    }
+
+    Response screen(Request request, Response response) {
+        Span own = readable.spanAt(request.routingKey());
+        return switch (response) {
+            case Response.Values _, Response.Written _, Response.LimitedVote _ -> response;
+            case Response.Failure(ErrorCode code, String message) -> new Response.Failure(code, screen(code, message));
+            case Response.Rows(var versions, Key resume) -> {
+                boolean goesOn = resume != null
+                        && request instanceof Request.Scan scan
+                        && scan.span().contains(resume);
+                yield goesOn ? response : new Response.Rows(versions, null);
+            }
+            case Response.Done(long timestamp, Span range) ->
+                own == null ? new Response.Redirect(null) : new Response.Done(timestamp, range.intersect(own));
+            case Response.Redirect(Route route) ->
+                new Response.Redirect(
+                        route != null
+                                        && own != null
+                                        && own.overlaps(route.range().span())
+                                ? cut(route, own)
+                                : null);
+        };
+    }
+
+    Object screen(Call<?> call, Object reply) {
+        if (call instanceof Locate(Key key, int _) && reply instanceof Locate.Reply(var routes, var addresses)) {
+            Span own = readable.spanAt(key);
+            return new Locate.Reply(own == null ? List.of() : cut(routes, own), addresses);
+        }
+        if (call instanceof FindLeaders(List<Key> keys) && reply instanceof FindLeaders.Reply(List<Long> terms)) {
+            return new FindLeaders.Reply(IntStream.range(0, keys.size())
+                    .mapToObj(i -> readable.contains(keys.get(i)) ? terms.get(i) : Long.valueOf(0))
+                    .toList());
+        }
+        return reply;
+    }
+
+    static StillframeException screen(Throwable failure) {
+        return Futures.unwrap(failure) instanceof StillframeException refusal
+                ? new StillframeException(refusal.code(), screen(refusal.code(), refusal.getMessage()))
+                : new StillframeException(ErrorCode.UNKNOWN, "the node has met an internal error");
+    }
+
+    /** Only the errors that speak of the request itself keep their words. The others may speak of ranges. */
+    private static String screen(ErrorCode code, String message) {
+        return switch (code) {
+            case ERR, CROSSGROUP, TOOLARGE, TOOOLD, NOPERM, FUTURE, RESTORING, EXPIRED, NOT_UPGRADED -> message;
+            case UNKNOWN -> "there was no answer; a write happened once or not at all";
+            case DISK_FULL -> "a disk is full";
+            case OVERLOADED -> "the node is overloaded; retry after a pause";
+            default -> "these keys cannot be served at the moment";
+        };
+    }
+
+    private static List<Route> cut(List<Route> routes, Span own) {
+        return routes.stream()
+                .filter(route -> own.overlaps(route.range().span()))
+                .map(route -> cut(route, own))
+                .toList();
+    }
+
+    private static Route cut(Route route, Span own) {
+        RangeDescriptor range = route.range();
+        return new Route(
+                new RangeDescriptor(
+                        range.id(),
+                        range.generation(),
+                        range.span().intersect(own),
+                        range.voters(),
+                        range.learners(),
+                        range.pinned()),
+                route.leader(),
+                route.term());
+    }
+
+    /** Its generation is below every true one. */
+    private static Route madeUp(Span span, int node) {
+        return new Route(new RangeDescriptor(MADE_UP_RANGE, 0, span, List.of(node), List.of(), false), node, 0);
+    }
+}

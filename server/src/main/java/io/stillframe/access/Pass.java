@@ -1,0 +1,210 @@
+package io.stillframe.access;
+
+import io.stillframe.net.Bearer;
+import io.stillframe.net.Bearer.NamedUser;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.net.Tls;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what one connection may do and see. A refusal is logged, and is a {@link StillframeException} with NOPERM. */
+public final class Pass {
+    private static final String WRITE = "Write";
+
+    private final Guard guard;
+    private final Bearer bearer;
+    private final String who;
+    private final String address;
+
+    Pass(Guard guard, Bearer bearer, String who, String address) {
+        this.guard = guard;
+        this.bearer = bearer;
+        this.who = who;
+        this.address = address;
+    }
+
+    /** Whether its user is unknown or revoked. */
+    public boolean isVoid() {
+        return bearer instanceof NamedUser(String name) && (!guard.knowsUsers() || guard.rightsOf(name) == null);
+    }
+
+    /** The role whose share of connections and memory it counts toward. */
+    public Role role() {
+        return switch (bearer) {
+            case Role role -> role;
+            case NamedUser(String name) -> {
+                Rights rights = guard.knowsUsers() ? guard.rightsOf(name) : null;
+                yield rights == null ? Role.READ : rights.role();
+            }
+        };
+    }
+
+    public void requireRole(Role least, String action) {
+        Role held = switch (bearer) {
+            case Role role -> role;
+            case NamedUser user -> rightsOf(user, action).role();
+        };
+        if (held.compareTo(least) < 0) {
+            String lack = bearer instanceof NamedUser(String name)
+                    ? "user " + name + " has no such rights"
+                    : "the certificate in use has the " + Tls.nameOf(held) + " role";
+            throw refuse(action, "this needs the " + Tls.nameOf(least) + " role, and " + lack);
+        }
+    }
+
+    /** Every request must get past this before it is {@linkplain #serve served}. */
+    public void admit(Request request) {
+        String action = actionOf(request);
+        requireRole(leastRole(request), action);
+        if (bearer instanceof NamedUser user) {
+            require(user, action, rights -> rights.objectionTo(request));
+        }
+    }
+
+    /** {@code now} gives a time that the cluster has reached. */
+    public void serve(
+            Request request, LongSupplier now, BiConsumer<Request, Consumer<Response>> node, Consumer<Response> reply) {
+        if (!(bearer instanceof NamedUser user)) {
+            node.accept(request, reply);
+            return;
+        }
+        Response madeUp = blindsOf(user).answerInstead(request, now.getAsLong());
+        if (madeUp != null) {
+            reply.accept(madeUp);
+        } else {
+            node.accept(request, response -> reply.accept(screen(user, request, response)));
+        }
+    }
+
+    /** Answers a call, for which the caller needs at least this role, on the node with this id. */
+    public CompletableFuture<?> call(Call<?> call, Role least, int node, Supplier<CompletableFuture<?>> handler) {
+        return Futures.attempt(() -> answer(call, least, node, handler).thenApply(Object.class::cast));
+    }
+
+    private CompletableFuture<?> answer(Call<?> call, Role least, int node, Supplier<CompletableFuture<?>> handler) {
+        String action = call.getClass().getSimpleName();
+        requireRole(least, action);
+        if (least == Role.ADMIN && !AuditEvent.isRoutine(action)) {
+            return logged(AuditEvent.start(who, address, action, call), handler);
+        }
+        if (!(bearer instanceof NamedUser user) || least == Role.ADMIN) {
+            return handler.get();
+        }
+        Function<Rights, @Nullable String> objection =
+                rights -> least == Role.READ || rights.writable().isAll()
+                        ? rights.objectionTo(call)
+                        : "may not write all keys, which this needs";
+        Object madeUp = blindsOf(user).answerInstead(call, node);
+        return madeUp != null
+                ? CompletableFuture.completedFuture(madeUp)
+                : read(
+                        action,
+                        objection,
+                        () -> handler.get().thenApply(reply -> blindsOf(user).screen(call, reply)));
+    }
+
+    /** For a proxy, which reads what the request names with its own rights, and tells of no ranges. */
+    public <T> CompletableFuture<T> readFor(Request request, Supplier<CompletableFuture<T>> reading) {
+        return read(actionOf(request), rights -> rights.objectionTo(request), reading);
+    }
+
+    /** The same for a call. */
+    public <T> CompletableFuture<T> readFor(Call<?> call, Supplier<CompletableFuture<T>> reading) {
+        return read(call.getClass().getSimpleName(), rights -> rights.objectionTo(call), reading);
+    }
+
+    /** The same for a write. Its outcome is told even if the user has been revoked meanwhile. */
+    public <T> CompletableFuture<T> writeFor(Write write, Supplier<CompletableFuture<T>> writing) {
+        return run(WRITE, rights -> rights.objectionTo(write), writing);
+    }
+
+    private <T> CompletableFuture<T> read(
+            String action, Function<Rights, @Nullable String> objection, Supplier<CompletableFuture<T>> reading) {
+        return run(action, objection, reading).thenApply(found -> {
+            if (bearer instanceof NamedUser user) {
+                require(user, action, objection);
+            }
+            return found;
+        });
+    }
+
+    private <T> CompletableFuture<T> run(
+            String action, Function<Rights, @Nullable String> objection, Supplier<CompletableFuture<T>> work) {
+        return Futures.attempt(() -> bearer instanceof NamedUser user
+                        && require(user, action, objection).isConfined()
+                ? Futures.attempt(work)
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Blinds.screen(failure)))
+                : work.get());
+    }
+
+    private CompletableFuture<?> logged(AuditEvent start, Supplier<CompletableFuture<?>> handler) {
+        guard.log().record(start);
+        return Futures.attempt(() -> handler.get().thenApply(Object.class::cast))
+                .whenComplete((_, failure) -> guard.log().record(start.ended(failure)));
+    }
+
+    /** A read that has outlasted its user's rights is refused. A write is not, since it may have been applied. */
+    private Response screen(NamedUser user, Request request, Response response) {
+        try {
+            if (!(request instanceof Request.Attempt)) {
+                admit(request);
+            }
+        } catch (StillframeException refusal) {
+            return new Response.Failure(refusal.code(), refusal.getMessage());
+        }
+        Blinds blinds = blindsOf(user);
+        return blinds.readable().isAll() ? response : blinds.screen(request, response);
+    }
+
+    private Blinds blindsOf(NamedUser user) {
+        Rights rights = guard.rightsOf(user.name());
+        return new Blinds(rights == null ? KeySet.NONE : rights.readable());
+    }
+
+    private Rights require(NamedUser user, String action, Function<Rights, @Nullable String> objection) {
+        Rights rights = rightsOf(user, action);
+        String found = objection.apply(rights);
+        if (found != null) {
+            throw refuse(action, "user " + user.name() + " " + found);
+        }
+        return rights;
+    }
+
+    private Rights rightsOf(NamedUser user, String action) {
+        Rights rights = guard.rightsOf(user.name());
+        if (rights == null) {
+            throw refuse(action, "user " + user.name() + " is revoked, or has been given no rights");
+        }
+        return rights;
+    }
+
+    private StillframeException refuse(String action, String reason) {
+        guard.log().record(AuditEvent.refusal(who, address, action, reason));
+        return new StillframeException(ErrorCode.NOPERM, reason);
+    }
+
+    private static String actionOf(Request request) {
+        return request instanceof Request.Attempt ? WRITE : request.getClass().getSimpleName();
+    }
+
+    private static Role leastRole(Request request) {
+        return switch (request) {
+            case Request.Get _, Request.Time _ -> Role.READ;
+            case Request.Attempt _ -> Role.WRITE;
+            case Request.Scan scan -> scan.restoreJob() == Request.NO_JOB ? Role.READ : Role.NODE;
+            default -> Role.NODE;
+        };
+    }
+}

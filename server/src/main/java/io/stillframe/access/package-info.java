@@ -1,0 +1,17 @@
+/**
+ * Who may do what on a node, and the audit log. Any thread may use all of it.
+ *
+ * <ul>
+ *   <li>Each connection has a {@code Pass}, and nothing that arrives on the native or the Redis port is served without it.
+ *   <li>A pass looks its user's rights up at each request, and again before a read is answered.
+ *   <li>A user who may not read all keys is <em>confined</em>. It gets only the requests and calls that {@code Rights}
+ *       names, and their answers only through {@code Blinds}. So a new kind is refused until it is added to both.
+ *   <li>Every call that needs the admin role is logged, unless {@code AuditEvent} lists it as routine.
+ * </ul>
+ *
+ * See {@code journal/named-users.md}.
+ */
+@NullMarked
+package io.stillframe.access;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,25 @@
+package io.stillframe.meta;
+
+import io.stillframe.access.User;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import java.util.List;
+import java.util.SortedMap;
+
+/** The calls that manage named users. */
+public final class UserCalls {
+    private UserCalls() {}
+
+    /** Makes a user, or replaces all its rights. */
+    public record SetUser(String name, List<Key> read, List<Key> write, boolean admin) implements Call<UserChanged> {}
+
+    /** The name can never be used again, since its certificates stay valid. */
+    public record RevokeUser(String name) implements Call<UserChanged> {}
+
+    /** The change is durable, and in force on all nodes but these. */
+    public record UserChanged(List<Integer> unconfirmedNodes) {}
+
+    public record ListUsers() implements Call<Users> {}
+
+    public record Users(SortedMap<String, User> users) {}
+}
