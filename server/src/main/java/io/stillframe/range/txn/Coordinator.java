@@ -5,7 +5,6 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.TryId;
 import io.stillframe.range.clock.ClusterClock;
-import io.stillframe.range.hold.CommitStamps;
 import io.stillframe.range.hold.Decision;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
@@ -22,12 +21,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The transactions whose anchors this node leads. Only its own loop uses it, but where a method says otherwise. */
+/** Some of the transactions whose anchors this node leads. Only its own loop uses it, but where a method says otherwise. */
 final class Coordinator {
     private static final Duration SWEEP = Duration.ofMillis(50);
 
@@ -35,21 +34,27 @@ final class Coordinator {
     final ReplicaTable replicas;
     final Requests requests;
     final ClusterClock clock;
+    final Tries tries;
     private final LocalNode node;
     private final Courier courier;
     private final Set<Transaction> unanswered = new LinkedHashSet<>();
 
-    /** The tries that may yet commit, and the decisions that are being passed on. */
-    private final Set<TryId> live = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger unbegun = new AtomicInteger();
 
     private final Map<Replica, List<TryId>> toForget = new LinkedHashMap<>();
     private @Nullable RandomGenerator random;
-    private @Nullable CommitStamps stamps;
-    private long lastNumber;
+
     private boolean sweeping;
 
-    Coordinator(Courier courier, ReplicaTable replicas, Requests requests, ClusterClock clock, LocalNode node) {
+    Coordinator(
+            Courier courier,
+            Tries tries,
+            ReplicaTable replicas,
+            Requests requests,
+            ClusterClock clock,
+            LocalNode node) {
         this.courier = courier;
+        this.tries = tries;
         this.loop = courier.loop();
         this.replicas = replicas;
         this.requests = requests;
@@ -60,11 +65,18 @@ final class Coordinator {
     /** Any thread. */
     void begin(Request.Attempt attempt, Consumer<Response> reply) {
         Transaction transaction = new Transaction(this, attempt, reply);
+        unbegun.incrementAndGet();
         loop.execute(() -> {
+            unbegun.decrementAndGet();
             unanswered.add(transaction);
             sweepSoon();
             transaction.tryAgain();
         });
+    }
+
+    /** Any thread. How many transactions wait for the loop. */
+    int backlog() {
+        return unbegun.get();
     }
 
     void onAnswered(Transaction transaction) {
@@ -76,29 +88,9 @@ final class Coordinator {
         return random;
     }
 
-    CommitStamps stamps() {
-        stamps = stamps == null ? new CommitStamps(node.id(), random().nextLong()) : stamps;
-        return stamps;
-    }
-
-    TryId beginTry() {
-        TryId id = new TryId(stamps().coordinator(), ++lastNumber);
-        live.add(id);
-        return id;
-    }
-
-    void endTry(TryId id) {
-        live.remove(id);
-    }
-
-    /** Any thread. */
-    boolean isLive(TryId id) {
-        return live.contains(id);
-    }
-
     /** Passes on a decision that another leader, or another run of this node, has left. */
     void adopt(Decision decision) {
-        if (live.add(decision.id())) {
+        if (tries.adopt(decision.id())) {
             decision.parts().forEach(new Resolution(this, decision)::tell);
         }
     }
@@ -107,7 +99,7 @@ final class Coordinator {
     void forget(Decision decision) {
         Replica replica = replicas.floor(decision.anchor());
         if (replica == null) {
-            endTry(decision.id());
+            tries.end(decision.id());
         } else {
             toForget.computeIfAbsent(replica, _ -> new ArrayList<>()).add(decision.id());
             sweepSoon();
@@ -155,7 +147,7 @@ final class Coordinator {
         sweeping = false;
         toForget.forEach((replica, ids) -> requests.propose(
                 new Proposal(new LogCommand.Forget(replica.start, ids), 0),
-                _ -> loop.execute(() -> ids.forEach(this::endTry))));
+                _ -> loop.execute(() -> ids.forEach(tries::end))));
         toForget.clear();
         List.copyOf(unanswered).forEach(Transaction::giveUpIfExpired);
         if (!unanswered.isEmpty()) {

@@ -144,7 +144,7 @@ final class Recovery {
                 byTry.values(),
                 holds.decisions().stream()
                         .takeWhile(decision -> decision.commit() < decidedBefore)
-                        .filter(decision -> !coordinator.isLive(decision.id()))
+                        .filter(decision -> !coordinator.tries.isLive(decision.id()))
                         .limit(NEW_PER_RANGE_MAX)
                         .toList());
     }

@@ -56,7 +56,7 @@ final class Resolution {
             return;
         }
         if (givenUp) {
-            coordinator.endTry(decision.id());
+            coordinator.tries.end(decision.id());
         } else {
             coordinator.forget(decision);
         }

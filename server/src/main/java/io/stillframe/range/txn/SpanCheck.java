@@ -56,7 +56,7 @@ final class SpanCheck {
             onVote.accept(new Response.Written(newestHold, true, List.of()));
             return;
         }
-        if (!coordinator.isLive(id)) {
+        if (!coordinator.tries.isLive(id)) {
             onVote.accept(HeldKeys.REFUSAL);
             return;
         }

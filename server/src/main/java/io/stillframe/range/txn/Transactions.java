@@ -1,5 +1,6 @@
 package io.stillframe.range.txn;
 
+import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Key;
@@ -16,15 +17,19 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Requests;
 import io.stillframe.range.state.LogForm;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The way in for requests: it takes those that need other ranges, and passes the rest on. */
 public final class Transactions {
+    /** A coordinator with no more than this waiting takes the next too, so a light load wakes only one loop. */
+    private static final Knob SMALL_BACKLOG = Knob.limit("small backlog of a coordinator", 8, 0);
+
     private final LocalNode node;
     private final ReplicaTable replicas;
     private final Requests requests;
-    private final Coordinator coordinator;
+    private final List<Coordinator> coordinators;
     private final Participant participant;
     private final Inquiries inquiries;
     private final Recovery recovery;
@@ -36,10 +41,13 @@ public final class Transactions {
         this.requests = requests;
         ClusterClock clock = services.shared().clock();
         MemoryBudget held = node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS);
-        coordinator = new Coordinator(courier, replicas, requests, clock, node);
+        Tries tries = new Tries(node);
+        coordinators = courier.withFellows().stream()
+                .map(each -> new Coordinator(each, tries, replicas, requests, clock, node))
+                .toList();
         participant = new Participant(requests, held);
-        inquiries = new Inquiries(replicas, requests, writer, clock, coordinator::isLive);
-        recovery = new Recovery(node, writer, coordinator, held);
+        inquiries = new Inquiries(replicas, requests, writer, clock, tries::isLive);
+        recovery = new Recovery(node, writer, coordinators.getFirst(), held);
     }
 
     /** Any thread. */
@@ -50,7 +58,7 @@ public final class Transactions {
     /** Any thread. */
     public void serve(Request request, Consumer<Response> reply) {
         if (request instanceof Request.Attempt attempt && needsCoordinator(attempt)) {
-            coordinator.begin(attempt, reply);
+            chooseCoordinator().begin(attempt, reply);
         } else if (request instanceof Request.OfTransaction step) {
             switch (step) {
                 case Request.Prepare prepare -> participant.prepare(prepare, reply);
@@ -61,6 +69,14 @@ public final class Transactions {
         } else {
             requests.serve(request, reply);
         }
+    }
+
+    private Coordinator chooseCoordinator() {
+        Coordinator chosen = coordinators.getFirst();
+        for (int i = 1; i < coordinators.size() && chosen.backlog() > node.valueOf(SMALL_BACKLOG); i++) {
+            chosen = coordinators.get(i).backlog() < chosen.backlog() ? coordinators.get(i) : chosen;
+        }
+        return chosen;
     }
 
     /** The ordinary way refuses or redirects a write across ranges that this node cannot coordinate. */
