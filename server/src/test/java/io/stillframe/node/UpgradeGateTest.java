@@ -16,9 +16,11 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.ReadChanges;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Hello;
 import io.stillframe.sim.SimProcess;
@@ -135,6 +137,19 @@ class UpgradeGateTest {
         cluster.runFor(Duration.ofSeconds(20));
 
         assertThat(cluster.status().nodes()).hasSize(3);
+    }
+
+    @Test
+    void neitherAWriteNorALoadGivesAKeyADeadlineUntilTheGateOpens() {
+        found(Release.PREVIOUS);
+        cluster.awaitServing();
+        Version row = new Version(Key.of("a"), 0, new byte[1], Long.MAX_VALUE);
+
+        assertThatThrownBy(() -> cluster.result(cluster.client().put(row.key(), row.value(), Duration.ofHours(1))))
+                .hasMessageContaining("once every node runs 0.7.0");
+        assertThatThrownBy(() -> cluster.result(cluster.client().send(new Request.Load(1, List.of(row)))))
+                .hasMessageContaining("once every node runs 0.7.0");
+        assertThat(cluster.result(cluster.client().get(row.key())).isLive()).isFalse();
     }
 
     @Test

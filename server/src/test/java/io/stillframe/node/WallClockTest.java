@@ -21,9 +21,11 @@ class WallClockTest {
         TestCluster cluster = TestCluster.of(3);
         long old = cluster.put("k", "old");
         cluster.put("k", "new");
+        cluster.result(cluster.client().put(Key.of("lease"), new byte[0], Duration.ofMinutes(15)));
 
         setWallErrors(cluster.nodes, JUMP);
         cluster.runFor(Duration.ofSeconds(590));
+        assertThat(cluster.get("lease")).isEmpty();
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("8:00:00 ahead"));
         setWallErrors(cluster.nodes, Duration.ZERO);
         cluster.runFor(Duration.ofMinutes(1));

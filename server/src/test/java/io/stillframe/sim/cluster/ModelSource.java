@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 final class ModelSource {
     private static final String CLUSTER = "source";
 
+    /** This source's clock only counts writes. So to the cluster, an earlier deadline has passed, and a later one never does. */
+    static final long FAR_FUTURE = 4_000_000_000_000_000_000L;
+
     private final World world;
     private final Simulator simulator;
     private final Ledger versions = new Ledger();
@@ -74,7 +77,12 @@ final class ModelSource {
         time++;
         String value =
                 time + " ".repeat(simulator.random().nextInt(world.shape().valueBytesMax()));
-        versions.add(new Version(key, time, live ? value.getBytes(StandardCharsets.UTF_8) : null));
+        List<Version> present = stateAt(new Span(key, key.next()), time);
+        byte[] bytes = present.isEmpty() || simulator.chance(0.7)
+                ? value.getBytes(StandardCharsets.UTF_8)
+                : present.getFirst().value();
+        long expires = simulator.pick(List.of(Version.NEVER, Version.NEVER, time + 30, FAR_FUTURE + time));
+        versions.add(live ? new Version(key, time, bytes, expires) : new Version(key, time, null));
     }
 
     /** It works on a copy, out of the faults' reach. */

@@ -1,6 +1,5 @@
 package io.stillframe.sim.cluster;
 
-import static io.stillframe.sim.cluster.Restores.valuesOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Through faults, a cluster follows another's collection, is promoted, and then has a prefix rolled back. */
 public final class RecoveryScenario {
@@ -97,7 +97,7 @@ public final class RecoveryScenario {
         }
         simulator.count(atOnce ? "promotions at once" : "promotions");
         assertThat(ended.asOf()).as("the standby's time").isGreaterThanOrEqualTo(atOnce ? 0 : newestBackup);
-        assertThat(tryScan()).as("the promoted keys").contains(valuesOf(source.stateAt(Span.ALL, ended.asOf())));
+        assertThat(tryScan()).as("the promoted keys").contains(contentsOf(source.stateAt(Span.ALL, ended.asOf())));
         return true;
     }
 
@@ -126,13 +126,17 @@ public final class RecoveryScenario {
         for (Key key : world.keys().restored) {
             byte[] value = Long.toString(simulator.random().nextLong()).getBytes(StandardCharsets.UTF_8);
             boolean deletes = simulator.chance(0.4);
+            List<Version> saved = source.stateAt(new Span(key, key.next()), source.newestBackup());
+            byte[] written = saved.isEmpty() || simulator.chance(0.7)
+                    ? value
+                    : saved.getFirst().value();
             if (simulator.chance(0.7)) {
-                terminal.await("a write", client -> deletes ? client.delete(key) : client.put(key, value));
+                terminal.await("a write", client -> deletes ? client.delete(key) : client.put(key, written));
             }
         }
         long asOf = source.newestBackup();
         Map<Key, String> before = tryScan().orElseThrow();
-        Map<Key, String> wanted = valuesOf(source.stateAt(Keyspace.RESTORED, asOf));
+        Map<Key, String> wanted = contentsOf(source.stateAt(Keyspace.RESTORED, asOf));
         if (wanted.isEmpty()) {
             simulator.runFor(Duration.ofSeconds(1));
             return;
@@ -171,7 +175,8 @@ public final class RecoveryScenario {
                         client -> client.scan(Span.ALL.withStart(last.resume()), last.timestamp(), Integer.MAX_VALUE));
                 rows.addAll(page.rows());
             }
-            return Optional.of(valuesOf(rows));
+            return Optional.of(
+                    new TreeMap<>(rows.stream().collect(Collectors.toMap(Version::key, RecoveryScenario::describe))));
         } catch (StillframeException refusal) {
             return switch (refusal.code()) {
                 case RESTORING -> Optional.empty();
@@ -179,5 +184,17 @@ public final class RecoveryScenario {
                 default -> throw refusal;
             };
         }
+    }
+
+    private static Map<Key, String> contentsOf(List<Version> versions) {
+        Map<Key, String> contents = new TreeMap<>();
+        versions.stream()
+                .filter(version -> !Version.hasExpired(version.expires(), ModelSource.FAR_FUTURE))
+                .forEach(version -> contents.put(version.key(), describe(version)));
+        return contents;
+    }
+
+    private static String describe(Version version) {
+        return new String(version.value(), StandardCharsets.UTF_8) + " until " + version.expires();
     }
 }

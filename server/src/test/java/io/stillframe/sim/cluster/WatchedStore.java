@@ -75,7 +75,11 @@ final class WatchedStore {
         PageLimits everything = new PageLimits(Integer.MAX_VALUE, Integer.MAX_VALUE);
         try (Store.Snapshot snapshot = store.snapshot()) {
             snapshot
-                    .read(Cursor.at(span.start()), span.end(), Selection.stateAt(Long.MAX_VALUE), everything)
+                    .read(
+                            Cursor.at(span.start()),
+                            span.end(),
+                            Selection.history(Math.max(timestamp - 1, snapshot.gcThreshold()), Long.MAX_VALUE),
+                            everything)
                     .versions()
                     .stream()
                     .filter(version -> version.timestamp() == timestamp)

@@ -81,7 +81,9 @@ public final class Ledger {
      */
     public void forgetIfDiscarded(Span span, long after) {
         undone.addAll(select(span, Selection.changes(after, Long.MAX_VALUE)));
-        if (!select(span, Selection.stateAt(Long.MAX_VALUE)).isEmpty()) {
+        if (keys.keySet().stream()
+                .anyMatch(key ->
+                        span.contains(key) && writtenBy(key, Long.MAX_VALUE).isLive())) {
             for (Version version : select(span, Selection.changes(after, Long.MAX_VALUE))) {
                 discarded.add(version);
                 keys.get(version.key()).remove(version.timestamp());
