@@ -12,22 +12,16 @@ import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Sends transactions' requests with clients of the node's own, which it opens when they are first needed. */
 final class ClientCourier implements Courier, AutoCloseable {
     /** It outlasts a prepare's wait for its keys. */
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
-
-    /** The node that leads a busy anchor coordinates everything. One loop can do about 35,000 transactions a second. */
-    private static final int LOOPS = 2;
 
     /** Prepares may wait for their keys, and must not fill the window through which the outcomes that free those keys go. */
     private enum Lane {
@@ -36,7 +30,6 @@ final class ClientCourier implements Courier, AutoCloseable {
     }
 
     private final Loop loop;
-    private final @Nullable ClientCourier next;
     private final Function<Lane, AsyncClient> open;
     private final Map<Lane, AsyncClient> clients = new EnumMap<>(Lane.class);
     private volatile BiConsumer<Request, Consumer<Response>> frontDoor =
@@ -44,27 +37,12 @@ final class ClientCourier implements Courier, AutoCloseable {
     private boolean closed;
 
     ClientCourier(Environment environment, String address, Self self) {
-        this(environment, address, self, LOOPS - 1);
-    }
-
-    private ClientCourier(Environment environment, String address, Self self, int fellows) {
-        next = fellows == 0 ? null : new ClientCourier(environment, address, self, fellows - 1);
         loop = environment.newLoop("transactions");
         open = _ -> new AsyncClient(environment, loop, ClientOptions.of(address).withTimeout(TIMEOUT), self);
     }
 
     void serveHereWith(BiConsumer<Request, Consumer<Response>> door) {
         frontDoor = door;
-        if (next != null) {
-            next.serveHereWith(door);
-        }
-    }
-
-    @Override
-    public List<Courier> withFellows() {
-        return next == null
-                ? List.of(this)
-                : Stream.concat(Stream.of(this), next.withFellows().stream()).toList();
     }
 
     @Override
@@ -88,9 +66,6 @@ final class ClientCourier implements Courier, AutoCloseable {
 
     @Override
     public void close() {
-        if (next != null) {
-            next.close();
-        }
         loop.execute(() -> {
             closed = true;
             clients.values().forEach(AsyncClient::close);

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.TryId;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.hold.CommitStamps;
 import io.stillframe.range.hold.Decision;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
@@ -21,12 +22,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Some of the transactions whose anchors this node leads. Only its own loop uses it, but where a method says otherwise. */
+/** The transactions whose anchors this node leads. Only its own loop uses it, but where a method says otherwise. */
 final class Coordinator {
     private static final Duration SWEEP = Duration.ofMillis(50);
 
@@ -34,27 +35,21 @@ final class Coordinator {
     final ReplicaTable replicas;
     final Requests requests;
     final ClusterClock clock;
-    final Tries tries;
     private final LocalNode node;
     private final Courier courier;
     private final Set<Transaction> unanswered = new LinkedHashSet<>();
 
-    private final AtomicInteger unbegun = new AtomicInteger();
+    /** The tries that may yet commit, and the decisions that are being passed on. */
+    private final Set<TryId> live = ConcurrentHashMap.newKeySet();
 
     private final Map<Replica, List<TryId>> toForget = new LinkedHashMap<>();
     private @Nullable RandomGenerator random;
-
+    private @Nullable CommitStamps stamps;
+    private long lastNumber;
     private boolean sweeping;
 
-    Coordinator(
-            Courier courier,
-            Tries tries,
-            ReplicaTable replicas,
-            Requests requests,
-            ClusterClock clock,
-            LocalNode node) {
+    Coordinator(Courier courier, ReplicaTable replicas, Requests requests, ClusterClock clock, LocalNode node) {
         this.courier = courier;
-        this.tries = tries;
         this.loop = courier.loop();
         this.replicas = replicas;
         this.requests = requests;
@@ -65,18 +60,11 @@ final class Coordinator {
     /** Any thread. */
     void begin(Request.Attempt attempt, Consumer<Response> reply) {
         Transaction transaction = new Transaction(this, attempt, reply);
-        unbegun.incrementAndGet();
         loop.execute(() -> {
-            unbegun.decrementAndGet();
             unanswered.add(transaction);
             sweepSoon();
             transaction.tryAgain();
         });
-    }
-
-    /** Any thread. How many transactions wait for the loop. */
-    int backlog() {
-        return unbegun.get();
     }
 
     void onAnswered(Transaction transaction) {
@@ -88,9 +76,29 @@ final class Coordinator {
         return random;
     }
 
+    CommitStamps stamps() {
+        stamps = stamps == null ? new CommitStamps(node.id(), random().nextLong()) : stamps;
+        return stamps;
+    }
+
+    TryId beginTry() {
+        TryId id = new TryId(stamps().coordinator(), ++lastNumber);
+        live.add(id);
+        return id;
+    }
+
+    void endTry(TryId id) {
+        live.remove(id);
+    }
+
+    /** Any thread. */
+    boolean isLive(TryId id) {
+        return live.contains(id);
+    }
+
     /** Passes on a decision that another leader, or another run of this node, has left. */
     void adopt(Decision decision) {
-        if (tries.adopt(decision.id())) {
+        if (live.add(decision.id())) {
             decision.parts().forEach(new Resolution(this, decision)::tell);
         }
     }
@@ -99,7 +107,7 @@ final class Coordinator {
     void forget(Decision decision) {
         Replica replica = replicas.floor(decision.anchor());
         if (replica == null) {
-            tries.end(decision.id());
+            endTry(decision.id());
         } else {
             toForget.computeIfAbsent(replica, _ -> new ArrayList<>()).add(decision.id());
             sweepSoon();
@@ -147,7 +155,7 @@ final class Coordinator {
         sweeping = false;
         toForget.forEach((replica, ids) -> requests.propose(
                 new Proposal(new LogCommand.Forget(replica.start, ids), 0),
-                _ -> loop.execute(() -> ids.forEach(tries::end))));
+                _ -> loop.execute(() -> ids.forEach(this::endTry))));
         toForget.clear();
         List.copyOf(unanswered).forEach(Transaction::giveUpIfExpired);
         if (!unanswered.isEmpty()) {

@@ -3,7 +3,6 @@ package io.stillframe.range.txn;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.runtime.Loop;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -11,11 +10,6 @@ import java.util.function.Consumer;
 public interface Courier {
     /** The coordinator runs on it too. */
     Loop loop();
-
-    /** This one, and any others with loops of their own. Each gets a coordinator. */
-    default List<Courier> withFellows() {
-        return List.of(this);
-    }
 
     /** Hands a request to this node, as if it had come from a client. The answer comes on any thread. */
     void serveHere(Request request, Consumer<Response> reply);

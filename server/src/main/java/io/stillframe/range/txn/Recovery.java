@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -43,28 +44,13 @@ final class Recovery {
 
     private record Overdue(Collection<Hold> holds, List<Decision> decisions) {}
 
-    /** What is kept of a replica that has holds or decisions. */
-    private static final class Account {
-        long chargedBytes;
-        long floor;
-        long floorSince;
-
-        /** For how long no transaction has ended that held back the replica's seal. */
-        long stalledNanos(long presentFloor, long now) {
-            if (presentFloor != floor) {
-                floor = presentFloor;
-                floorSince = now;
-            }
-            return now - floorSince;
-        }
-    }
-
     private final LocalNode node;
     private final StoreWriter writer;
     private final Coordinator coordinator;
     private final MemoryBudget budget;
 
-    private final Map<Replica, Account> charged = new LinkedHashMap<>();
+    /** The replicas that have holds or decisions, with the bytes that each has been charged. */
+    private final Map<Replica, Long> charged = new LinkedHashMap<>();
 
     private final Set<Replica> searching = new HashSet<>();
 
@@ -85,12 +71,8 @@ final class Recovery {
         if (bytes == 0 && charged.isEmpty()) {
             return;
         }
-        Account account = bytes == 0 ? charged.remove(replica) : charged.computeIfAbsent(replica, _ -> new Account());
-        if (account == null) {
-            return;
-        }
-        long before = account.chargedBytes;
-        account.chargedBytes = bytes;
+        long before =
+                Objects.requireNonNullElse(bytes == 0 ? charged.remove(replica) : charged.put(replica, bytes), 0L);
         if (bytes > before) {
             budget.take(bytes - before);
         } else {
@@ -108,7 +90,7 @@ final class Recovery {
         for (Replica replica : List.copyOf(charged.keySet())) {
             onChanged(replica);
             long decidedBefore = now - node.valueOf(OVERDUE);
-            long heldBefore = isStalled(replica, now) && replica.hasWaiters()
+            long heldBefore = replica.hasWaiters()
                     ? Math.max(decidedBefore, now - node.valueOf(OVERDUE_IF_AWAITED))
                     : decidedBefore;
             if (replica.heldKeys().oldest() < heldBefore && replica.view().holdsLease() && searching.add(replica)) {
@@ -118,15 +100,6 @@ final class Recovery {
                         found -> pursue(replica, found));
             }
         }
-    }
-
-    /**
-     * Age alone would not do. On a busy node every hold grows old, and asking about each would make the node busier still.
-     */
-    private boolean isStalled(Replica replica, long now) {
-        Account account = charged.get(replica);
-        return account != null
-                && account.stalledNanos(replica.heldKeys().floor(), now) >= node.valueOf(OVERDUE_IF_AWAITED);
     }
 
     /** Runs on the store's writer. It gives one hold of each try. */
@@ -144,7 +117,7 @@ final class Recovery {
                 byTry.values(),
                 holds.decisions().stream()
                         .takeWhile(decision -> decision.commit() < decidedBefore)
-                        .filter(decision -> !coordinator.tries.isLive(decision.id()))
+                        .filter(decision -> !coordinator.isLive(decision.id()))
                         .limit(NEW_PER_RANGE_MAX)
                         .toList());
     }

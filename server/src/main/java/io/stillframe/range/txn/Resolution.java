@@ -56,7 +56,7 @@ final class Resolution {
             return;
         }
         if (givenUp) {
-            coordinator.tries.end(decision.id());
+            coordinator.endTry(decision.id());
         } else {
             coordinator.forget(decision);
         }

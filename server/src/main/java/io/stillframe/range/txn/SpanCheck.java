@@ -56,7 +56,7 @@ final class SpanCheck {
             onVote.accept(new Response.Written(newestHold, true, List.of()));
             return;
         }
-        if (!coordinator.tries.isLive(id)) {
+        if (!coordinator.isLive(id)) {
             onVote.accept(HeldKeys.REFUSAL);
             return;
         }

@@ -1,6 +1,5 @@
 package io.stillframe.range.txn;
 
-import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Key;
@@ -17,19 +16,15 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Requests;
 import io.stillframe.range.state.LogForm;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The way in for requests: it takes those that need other ranges, and passes the rest on. */
 public final class Transactions {
-    /** A coordinator with no more than this waiting takes the next too, so a light load wakes only one loop. */
-    private static final Knob SMALL_BACKLOG = Knob.limit("small backlog of a coordinator", 8, 0);
-
     private final LocalNode node;
     private final ReplicaTable replicas;
     private final Requests requests;
-    private final List<Coordinator> coordinators;
+    private final Coordinator coordinator;
     private final Participant participant;
     private final Inquiries inquiries;
     private final Recovery recovery;
@@ -41,13 +36,10 @@ public final class Transactions {
         this.requests = requests;
         ClusterClock clock = services.shared().clock();
         MemoryBudget held = node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS);
-        Tries tries = new Tries(node);
-        coordinators = courier.withFellows().stream()
-                .map(each -> new Coordinator(each, tries, replicas, requests, clock, node))
-                .toList();
+        coordinator = new Coordinator(courier, replicas, requests, clock, node);
         participant = new Participant(requests, held);
-        inquiries = new Inquiries(replicas, requests, writer, clock, tries::isLive);
-        recovery = new Recovery(node, writer, coordinators.getFirst(), held);
+        inquiries = new Inquiries(replicas, requests, writer, clock, coordinator::isLive);
+        recovery = new Recovery(node, writer, coordinator, held);
     }
 
     /** Any thread. */
@@ -58,7 +50,7 @@ public final class Transactions {
     /** Any thread. */
     public void serve(Request request, Consumer<Response> reply) {
         if (request instanceof Request.Attempt attempt && needsCoordinator(attempt)) {
-            chooseCoordinator().begin(attempt, reply);
+            coordinator.begin(attempt, reply);
         } else if (request instanceof Request.OfTransaction step) {
             switch (step) {
                 case Request.Prepare prepare -> participant.prepare(prepare, reply);
@@ -69,14 +61,6 @@ public final class Transactions {
         } else {
             requests.serve(request, reply);
         }
-    }
-
-    private Coordinator chooseCoordinator() {
-        Coordinator chosen = coordinators.getFirst();
-        for (int i = 1; i < coordinators.size() && chosen.backlog() > node.valueOf(SMALL_BACKLOG); i++) {
-            chosen = coordinators.get(i).backlog() < chosen.backlog() ? coordinators.get(i) : chosen;
-        }
-        return chosen;
     }
 
     /** The ordinary way refuses or redirects a write across ranges that this node cannot coordinate. */

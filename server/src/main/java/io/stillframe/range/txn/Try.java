@@ -71,8 +71,8 @@ final class Try implements Proposal.Stamper {
     Try(Coordinator coordinator, Transaction transaction, Replica decider, ReplicaView began, boolean inKeyOrder) {
         this.coordinator = coordinator;
         this.transaction = transaction;
-        this.stamps = coordinator.tries.stamps();
-        this.id = coordinator.tries.begin(stamps);
+        this.id = coordinator.beginTry();
+        this.stamps = coordinator.stamps();
         this.decider = decider;
         this.began = began;
         this.inKeyOrder = inKeyOrder;
@@ -286,7 +286,7 @@ final class Try implements Proposal.Stamper {
             case Response.Failure failure
             when failure.code() == ErrorCode.UNKNOWN -> {
                 // It may have committed. Its parts will ask whoever has the lease.
-                coordinator.tries.end(id);
+                coordinator.endTry(id);
                 transaction.answer(failure);
             }
             default -> {
@@ -332,7 +332,7 @@ final class Try implements Proposal.Stamper {
 
     private void drop() {
         phase = Phase.DROPPED;
-        coordinator.tries.end(id);
+        coordinator.endTry(id);
         prepared.forEach(part -> abort(part.span()));
         prepared.clear();
         if (spanCheck != null) {

@@ -17,7 +17,7 @@
  *   <li>Nothing here waits for an export, or knows of one.
  * </ul>
  *
- * <p>Each coordinator has a loop of its own. {@code Participant}, {@code Inquiries} and {@code Recovery} say where they run. See
+ * <p>The coordinator has a loop of its own. {@code Participant}, {@code Inquiries} and {@code Recovery} say where they run. See
  * {@code journal/transactions.md}.
  */
 @NullMarked
