@@ -63,6 +63,18 @@ A run's garbage used to be fixed. A segment now notes whether it has deadlines, 
 `EXPIRE` and `APPEND` rewrite the whole value, so that a standby needs no older version. Batches were bounded by the bytes of their entries, and
 a thousand pipelined `EXPIRE`s of a 4 MiB value would have made a batch of 4 GiB on every replica. A batch now parks a range once it holds 16 MiB of versions.
 
+## Tests
+
+The `expiry` scenario ran 2,020 seeds and found no bug in the product. Its first seeds found two in the checker: Redis's scans have no deadlines, and a copy can
+bring a value that its sender has emptied. `ExpiryTest` catches each of four planted bugs. The simulator caught three:
+
+| Planted bug | Seeds of 30 that failed |
+|---|--:|
+| A lifetime counts from the prepare | 22 |
+| Expiry is no change to a watch | 17 |
+| A vote outlasts its deadline | 8 |
+| A lagging replica collects an expired value | 0 |
+
 ## Smaller choices
 
 - Redis takes `EXPIRE key 9999999999`, which is past the last timestamp. Refusing it breaks programs, and capping it makes `TTL` lie. Far deadlines count milliseconds.

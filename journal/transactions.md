@@ -74,7 +74,36 @@ each, and 2,048 transfers were in flight. All rows but the third come from a bui
 Skewed transfers fell from 16,400, 19,800 and 23,100 a second to 13,900, 12,100 and 13,500, in alternating runs on a quiet machine. The two were not measured apart. The guess is that the longer
 wait prolongs deadlocks between the hottest accounts.
 
-## For expiry
+### A second attempt, which showed no gain
 
-A hold keeps the value that it will write. A vote will also have to carry the earliest deadline among the keys that it read, and the decision
-must be stamped before that.
+Three nodes had three cores each, on a machine whose other cores were overloaded. Their data was in `/dev/shm`, since the shared disk alone gave a
+p99 of 142 ms at half of the peak. Every transfer credited the fee account, and the fixed rate was 12,000. Each row is one run.
+
+| Build | Peak, a second | p99 at the fixed rate, ms | The same beside backups |
+|---|--:|--:|--:|
+| Unchanged | 24,400 | 35 | 27 |
+| With both changes below | 23,900 | 42 | 114 |
+| Those, on the build with several range loops | 29,300 | 87 | 246 |
+| The same, with the loops always working in turns as beside a crowd | 25,500 | 21 | 54 |
+
+The CPU for one transfer at the fixed rate ranged from 254 to 477 µs between rows, so these runs cannot tell the builds apart. A comparison on a quiet machine
+was lost to a timeout that was set too short. Both changes were therefore taken out again, as unproven and not as refuted.
+
+| Commit | Idea |
+|---|---|
+| "Coordinate transactions on a second loop when the first is behind" | At 28 µs a transfer, one loop can coordinate 36,000 a second, which is just the measured peak with a fee account. On three cores the node is probably out of CPU first |
+| "Ask about held keys only once they have stalled" | Near the peak every hold is older than 40 ms, so a waiting export has the range ask about all of them |
+
+A profile of the unchanged build was flat. The largest parts:
+
+| Thread | Share of its samples |
+|---|---|
+| Store writer | Finding keys' newest versions 17%, ending holds 15%, preparing 13%, decoding entries 11%, publishing holds 8% |
+| Network loops | Reading a prepare's keys early 25% |
+| Range loop | Reading sums back after an outcome 6%, answering questions about holds 4% |
+
+Batches of prepares and outcomes were not built. With 48 ranges and 50,000 transfers a second, a range gets about one of each in a millisecond, so they could help only at the peak.
+
+## Expiry
+
+[Keys that expire](expiry.md#a-vote-is-older-than-its-commit) says how votes allow for deadlines.
