@@ -57,6 +57,8 @@ Square roots alone were expected to save two thirds of the requests in the same 
 11% more: a share of 113 KB still holds only one block of 64 KB, and the full's share had shrunk to pay for it. So the least memory
 grows by two blocks for each incremental, up to 8 MiB. On a heap of 1 GiB that makes four lanes of five.
 
+The loader has since come to give up lanes for memory, down to three: see [restore-speed.md](restore-speed.md#what-each-change-gained).
+
 ## Left
 
 - A reader that is dropped does not cancel the requests that it has under way.

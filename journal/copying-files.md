@@ -83,3 +83,29 @@ after a load of 2 GB, on a machine with a load of 100, in CPU-seconds for a GB:
 No thread saved anything, so the first column's difference is noise, and the change was taken back. Probably each run had too little of a range
 for a file to go unchanged; that was not checked, nor was an aged store. **The goal of 2 is still missed.** At this size compiling alone is
 above it, so showing it needs tens of GB.
+
+## Larger parts, later in 0.7.0
+
+A copy sends one part and waits for its answer, and each wakes about eight threads in turn. Parts of files now have up to 2 MiB while the governor
+does not hold the copy back (81ff4a1b), and a peer's large frame is read straight into its array (9d4d64a0). The two were not measured apart.
+
+`bench/restores --steps rebuild`, with 5 GB that had just been restored, so that files went unchanged. A quiet machine, one run each, in CPU-seconds a GB.
+These include what idle nodes use, and the benchmark's calls of `status`.
+
+| | All | Compilers | Links | Copy threads | Range loops | MB/s |
+|---|--:|--:|--:|--:|--:|--:|
+| c4ead162 | 5.8 | 1.85 | 1.26 | 1.14 | 0.84 | 539 |
+| After | 4.5 | 1.19 | 1.02 | 0.92 | 0.68 | 602 |
+
+An aged store was tried at last: 2.8 GB, and then writes to 30% as many keys, on the shared machine. The idea was to send an oldest run that has half of the span
+unchanged, beneath two packed layers (ce157749).
+
+| | All | Copy threads | The receiver's compactions, until 8 s after | GB written |
+|---|--:|--:|--:|--:|
+| Two layers | 9.6 | 2.85 | 0.39 | 0.71 |
+| The oldest run by itself | 10.1 | 1.67 | 1.04 | 0.77 |
+
+The machine was about a tenth slower in the second run. So half of the sender's saving moved to the receiver, and the total showed no gain. It was taken back.
+
+**The goal of 2 is still missed.** Each part is still put in four new arrays, and copied seven times in Java. [Parcels](restore-speed.md#what-each-change-gained) show what avoiding that saves.
+A copy's part may be sent again while its first frame is still queued, and fields follow its bytes, so reusing its memory needs another message.

@@ -249,7 +249,7 @@ An encrypted full of 5 GB and 24 incrementals, at 30 ms a request:
 Those three were not measured apart. Fewer requests were expected to save time, and did not. In the last run, 3 s passed before
 any node began to load, and for the last 6 s only a few lanes made requests. The compilers took 7.4 CPU-seconds a GB.
 
-### Still missed
+### Missed in that pass
 
 - **5 CPU-seconds a GB.** Packing takes 2.5 of 12 to 15. The compilers take 3 to 4, which a larger restore would spread further. No warm node was measured.
 - **A bucket within 20% of a folder.** It takes twice as long. Lanes that run out of work should take half of another's extent.
@@ -257,3 +257,82 @@ any node began to load, and for the last 6 s only a few lanes made requests. The
   windows were over 50 ms, and the worst had 151. The restore went at only 26 MB/s a node. The generator shared the nodes' cores,
   and another benchmark was loading the same disk, so the cause is not known.
 - **Ignite at 5 GB,** nodes of eight cores, and the speed of serving after a restore were not measured.
+
+## Every CPU-second, later in 0.7.0
+
+### Where they went
+
+A profile of 5 GB into three new nodes (c4ead162, async-profiler with kernel stacks, on the shared machine), in CPU-seconds for a GB of keys
+and values. The floor is what that step took, there or alone in a small program, when nothing was copied or cold.
+
+| Step | Took | Floor | What the rest was |
+|---|--:|--:|---|
+| Reading the backup, and its checksums | 0.45 | 0.2 | A new array for each read, and its page faults |
+| zstd | 0.24 | 0.2 | |
+| Rows: order, hash, filter, copying | 0.8 | 0.5 | A buffer that grew anew for each parcel |
+| LZ4 | 0.92 | 0.35 | Looking for matches in noise |
+| Giving way | 0.5 | 0 | Waking a network loop every 0.5 ms, on nodes without a client |
+| Sending twice | 0.9 | 0.5 | A copy for each peer, in writes of 128 KiB |
+| Receiving twice | 1.7 | 0.3 | Netty grew, zeroed and copied a buffer several times for each frame, and then copied it to a new array |
+| Writing three times | 2.1 | 0.15 | Another copy, the page cache, and a sync for each 2 MiB |
+| Calls, Raft entries, timers, the collector, other cold code | 5.2 | 0.3, a guess | Mostly code that runs too seldom to be compiled. No method stood out but JSON, with 0.4 |
+| Compilers | 4.6 | 0 | About 800 methods a node in C2, most of them of Netty, Jackson and the JDK |
+| All | 17.4 | 2.5 | |
+
+Three suspects were innocent. There is no native call or object for a row: LZ4 is called once for 8 KiB. Ingesting costs 0.2.
+And nothing is compacted afterwards.
+
+### What each change gained
+
+The same build differed by half from one minute to the next on the shared machine. So a gain is that of its own threads or stacks, between two runs
+in which unchanged ones agreed within a tenth. One run each, unless the row says otherwise.
+
+| Change | CPU-seconds a GB |
+|---|---|
+| Parts stay in reused direct memory, and the socket is read straight into it (b1fcd24a) | Sending and receiving loops, from 4.15 to 2.96. Clients' loops no longer read any cargo |
+| Packing gives way only while its rate is limited (the same commit) | Packing threads, from 2.87 to 2.60 |
+| LZ4 with an acceleration of 7, if a trial on one block in 64 loses under 2% (3ccad36c) | From 0.88 to 0.41. The files grow by 1%. Flushes, compactions and copies use it too. JSON would grow by a fifth, and so gains nothing |
+| Huge pages, and one direct write for a part (9d4d64a0) | In a small C program, twice each: from 0.26 to 0.08 for each GB written, and from 1,330 to 1,820 MB/s to 1,960 to 2,460. Huge pages alone gave 0.17, and 2 MiB writes alone 0.18 |
+| The full backup stays out of the merge's queue (67202196) | Merging 24 incrementals, from 1.09 to 0.77 |
+| Planning opens no index of a small incremental's files (81323e76) | 2,652 requests became 2,202, for 2.8 GB |
+| A lane packs while its last part is on its way, so fewer lanes share the memory (1cec2ced) | **Not measured by itself.** A heap of 1 GiB now has parts of 2 MiB, not 0.5 |
+
+### Before and after
+
+A quiet machine, three nodes of eight cores with heaps of 4 GiB on one disk, 5 GB, from the command's start to its end. Every run is listed.
+`--memory-limit 6G` makes the stores outgrow the page cache, as real ones do. The later commit lacks only the change to planning.
+
+| | c4ead162, MB/s | After | c4ead162, CPU-seconds a GB | After | Of which compilers |
+|---|--:|--:|--:|--:|--:|
+| New nodes | 931, 819 | 1,028, 1,087 | 11.2, 11.5 | 8.7, 7.5 | 3.1, 2.5 |
+| The same without the limit | 879 | 1,077 | 10.8 | 8.0 | 2.6 |
+| Their second restore, with `--into` | 679 | 714 | 7.3 | 5.1 | 1.0 |
+| Encrypted, with 24 incrementals, from a bucket at 30 ms | 373 | 502 | 19.2 | 13.8 | 5.3 |
+| What the disk alone allowed | 2,084 | 2,140 | | | |
+
+Why the second restore was slower there is not known. On the shared machine it took half as long as the first, at 803 MB/s on six cores in all.
+
+Beside 57,600 payments operations a second, on nodes of four cores, the windows' write p99 was 3.3 and 4.1 ms before the restore, and then 13.1, 5.6,
+5.8, 5.6, 5.3, 4.4 and 4.1. The restore went at 47 MB/s a node. The earlier commit was not run there, so the 151 ms above may have been only the busy machine's.
+
+With TLS, on the shared machine, a second restore took 9.1 CPU-seconds a GB, against 5.3 without. Sending and receiving took 1.5 and 1.4, each on one
+thread of a node. That would limit a node to about 700 MB/s.
+
+### Not kept
+
+| Option | Result |
+|---|---|
+| C2's thresholds ten to twenty times as high (flags only) | The restore's C2 fell from 2.9 to 0.5, the largest gain of all. But two new clusters then served the same traffic side by side, and that one used 9 to 16% more CPU from the 45th second to the 105th. Compiling is about 5 CPU-seconds a node, once, and a real restore takes thousands. Every restart would have paid for a benchmark's figure |
+| Lower thresholds for AES-GCM, whose instructions only C2 uses | Saves half a CPU-second, once |
+| `fallocate` before direct writes | Half the speed, for the same CPU |
+| `sync_file_range` in place of a sync for each 2 MiB | 0.32 against 0.33 for each GB in the second run. In the first, they took 1.3 and 3.6, probably because the VM had never touched those pages |
+
+### Still missed
+
+- **5 CPU-seconds a GB** is reached only by a node's second restore, and just not (5.1, or 4.1 without compilers). Packing is 2.1 of that with its reads, sockets and calls 1.1, and writing 0.3.
+- **800 MB/s a node, or 80% of the disk.** It is 350, and 50%. The nodes used a third of their cores. In timelines on the shared machine, a quarter of the time passed before the first
+  byte was written: the command's start, six rounds of splits, and fences, all in cold code. Nothing larger than 5 GB was run.
+- **A bucket within 20% of a folder.** It still takes twice as long. The SDK took about 4 ms of CPU for each request while cold, and doubles the compiling. Nearly a third of the time passes
+  before the first byte, since the coordinator opens the collection twice and then each node loads the SDK. A heap of 4 GiB has room for three lanes of such a chain, and all twelve
+  need about 20 GiB. Larger heaps were not run.
+- **Ignite at 5 GB** was not run.
