@@ -88,3 +88,25 @@ since only one merge was proved: one that outlasts its minute makes the schedule
 
 With the words and a bank, a run of three days at a load of about 100 made two merges, each of which lost its worker. Its ten restores were exact, and every
 check of its 47,586 requests held. It failed only because disk use did not level off: the collection had 24, 79 and 116 MB.
+
+### Why disk use did not level off
+
+Nothing leaks. To pass, the first merge must be made, proved and read back within 115 s of falling due, through two kills of a node and two of the worker. A timeline of the collection showed these waits:
+
+| Wait | Change |
+|---|---|
+| A full that fell due during a merge was skipped | It follows at once |
+| A dead worker kept its tasks for 15 s, twice | A worker with tasks reports every second, and is missed after six |
+| The merge's proof waited for a pass over the exported full, which frees nothing | That pass starts again for the merge |
+| Uploads paused for 8 s more after the outage | [Mended](bugs/an-outage-logs-a-stack-trace-every-three-seconds.md) |
+| A node or a worker took 10 to 25 s to start, beside the run's own commands | None |
+
+| Build | Cores | The first merge: due at 60 s, done at | Proved at | The collection's days, MB |
+|---|---|--:|--:|---|
+| Before | Six shared | 184 s | Never | 26, 42, 89 |
+| Merges as jobs | Six of its own, on a busy machine | 126 s | Not by 198 s | 26, 76, 99 |
+| And the worker missed sooner | The same | 105 s | 168 s | 25, 75, 98 |
+| And no needless pass | The same, with slower starts | 129 s | 190 s | 27, 67, 114 |
+
+**No run has passed.** The third pruned the exported full in the second in which the last day was measured. It made nine restores that equalled the load generator's record, and was stopped at a time limit before its verdict.
+The run's limits and timing are unchanged. It has not been tried on an idle machine, nor with more days since these changes.

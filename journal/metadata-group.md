@@ -77,6 +77,35 @@ and in the profile at 100,000 the range loop and the store's writer had 16 of 28
 
 The first version put news of the metadata group in the place of the first range of keys, since both start at the empty key. It passed 121 tests, and failed 44 of 300 `cluster` seeds.
 
+## Jobs at 1,000 nodes: measured, and not redesigned
+
+The targets, for a million ranges, are that four fulls all export within 2 s with under 1 MB of log each, and that continuous backup lags under 10 s. **All are missed at a tenth of that size.**
+`RANGES=100000 HEAP=1g bench/metadata backups` ran twice, on six shared cores at a load of 50 to 80. Its stand-ins run the real `WorkHost`, and report a file every two seconds for each job. A million ranges were not run.
+
+| | First run | Second |
+|---|--:|--:|
+| Until the four jobs had given out 3,980 shares | 15.1 s | 13.7 s |
+| The slowest split beside them | 8.2 s | 0.6 s |
+| Shares that were lost and given out again | 727 | 0 |
+| Checkpoints, as JSON, after 35 s | 16 MB | 27 MB |
+| A full in which nodes take no time | 21 s | 14 s |
+| Lag, with every range changed | | 10 to 23 s |
+
+The first run showed a lag of 3 s, which was false: the stand-ins reported no changes, and a real node's stale lease made the keyspace look covered.
+
+By the code, the dispatcher takes two steps for each range, and pauses 10 ms after 1,000. So a million ranges cost 20 s for each job or round, on any machine. A checkpoint is 600 bytes for each file, or 1.5 GB of log for a full of 40 TB.
+
+This design would remove both. None of it is built.
+
+| Part | Design |
+|---|---|
+| The order | One call gives each node the job's work, and no extents. A node takes the ranges for which a hash of job and range picks it among the voters. Views may differ, so gaps and overlaps must be allowed |
+| Checkpoints | Every few seconds a node stores a list of its new pieces in the backup's folder, as `Summariser` does today. Polls carry only totals, which stay in the leader's memory. A restarted node reads its own lists |
+| Completeness | Nodes report the sum of `hash(end) - hash(start)` over their pieces, as `ChangeSurvey` does for leases. If the sums do not tile, the leader reads the lists, and today's dispatcher hands out the gaps. Publishing still checks the tiling exactly |
+| Overlaps | A piece cannot be cut, so one of two that overlap is dropped, and its remainder becomes a gap |
+| Rounds | Each leaseholder exports its own changed spans, so the survey is the order. The catalog must then name the nodes' lists, not copy a million pieces every round, which changes the backup format |
+| Upgrades | Nodes of 0.6.0 need extents, so both paths stay until the gate opens |
+
 ## Removed replicas
 
 Nobody tells a removed replica that it is gone, and with node-level heartbeats it may believe in its leader for ever.
