@@ -104,6 +104,15 @@ A profile of the unchanged build was flat. The largest parts:
 
 Batches of prepares and outcomes were not built. With 48 ranges and 50,000 transfers a second, a range gets about one of each in a millisecond, so they could help only at the peak.
 
+### The cost to single keys
+
+The aim is under 3%. Runs on the same busy machine show no cost, but are far too noisy to confirm that.
+
+| Build | Puts a second | Gets a second |
+|---|--:|--:|
+| Just before transactions | 172,000 | 513,000 |
+| With transactions and expiry | 191,000 and 163,000 | 525,000 |
+
 ## Expiry
 
 [Keys that expire](expiry.md#a-vote-is-older-than-its-commit) says how votes allow for deadlines.
