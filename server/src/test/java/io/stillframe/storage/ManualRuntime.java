@@ -64,12 +64,6 @@ final class ManualRuntime implements Environment, Loop {
         return this;
     }
 
-    /** So that flushes which fall behind are cut into parts. */
-    @Override
-    public int rangeLoops() {
-        return 3;
-    }
-
     @Override
     public NodeMemory memory() {
         return memory;

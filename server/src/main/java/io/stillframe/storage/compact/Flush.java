@@ -15,38 +15,24 @@ import io.stillframe.storage.run.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.stream.LongStream;
 
 /** Turns a frozen memtable into a run, and applies the parcels, clears and system rows that came with it. */
 final class Flush {
     private final Catalog catalog;
     private final LatestCache cache;
-    private final StoreThreads threads;
 
-    /** Some segments, and the hashes of their keys. */
-    private record Part(List<Slice> slices, LongStream.Builder hashes) {}
-
-    Flush(Catalog catalog, LatestCache cache, StoreThreads threads) {
-        this.threads = threads;
+    Flush(Catalog catalog, LatestCache cache) {
         this.catalog = catalog;
         this.cache = cache;
     }
 
-    /**
-     * Also brings the cache up to date, which is safe while the table still stands in front of it. Only a flush in a hurry
-     * takes more than one core from requests.
-     */
-    Consumer<Edit> prepare(MemtableView table, boolean inAHurry) {
+    /** Also brings the cache up to date, which is safe while the table still stands in front of it. */
+    Consumer<Edit> prepare(MemtableView table) {
         if (table.changesSpans()) {
             cache.forget(table::changesSpanOf);
         }
         catalog.recentKeys().begin(table.arrivedBefore());
-        List<Slice> slices = new ArrayList<>();
-        for (Part part : threads.shareFlush(table.allRows(inAHurry ? threads.flushersMax() : 1), this::write)) {
-            slices.addAll(part.slices());
-            part.hashes().build().forEach(catalog.recentKeys()::add);
-        }
+        List<Slice> slices = write(table.allRows());
         SystemChange.Effect system = SystemChange.effectOf(table.system());
         return edit -> {
             edit.ingest(table.origin(), table.arrival(), table.parcels().slices());
@@ -56,26 +42,26 @@ final class Flush {
         };
     }
 
-    private Part write(RowSource rows) {
-        Part part = new Part(new ArrayList<>(), LongStream.builder());
+    private List<Slice> write(RowSource rows) {
+        List<Slice> slices = new ArrayList<>();
         while (rows.hasRow()) {
             SegmentWriter writer = catalog.newSegment();
             while (rows.hasRow() && !writer.endsBefore(rows)) {
-                take(rows, writer, part.hashes());
+                take(rows, writer);
             }
-            part.slices().addAll(writer.finish());
+            slices.addAll(writer.finish());
         }
-        return part;
+        return slices;
     }
 
-    private void take(RowSource rows, SegmentWriter writer, LongConsumer hashes) {
+    private void take(RowSource rows, SegmentWriter writer) {
         byte[] data = rows.data();
         int at = rows.at();
         writer.add(rows);
         rows.next();
         if (!rows.hasRow() || !Row.haveSameKey(data, at, rows.data(), rows.at())) {
             cache.update(data, at);
-            hashes.accept(Row.hashOfKey(data, at));
+            catalog.recentKeys().add(Row.hashOfKey(data, at));
         }
     }
 

@@ -64,7 +64,7 @@ public final class Maintenance {
             StoreThreads threads) {
         this.current = current;
         this.catalog = catalog;
-        this.flush = new Flush(catalog, cache, threads);
+        this.flush = new Flush(catalog, cache);
         this.compactor = new Compactor(
                 catalog, sizes, policy, demand, threshold, stored -> current.install(stored, 0), this::giveWay);
         this.threshold = threshold;
@@ -171,7 +171,7 @@ public final class Maintenance {
         while (compacting && catalog.stored().runs().size() >= runsMax) {
             compacting = locked(compactionLock, compactor::compact);
         }
-        catalog.change(flush.prepare(frozen.getLast(), frozen.size() > 1), stored -> current.install(stored, 1));
+        catalog.change(flush.prepare(frozen.getLast()), stored -> current.install(stored, 1));
         return true;
     }
 

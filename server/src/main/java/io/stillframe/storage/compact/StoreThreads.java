@@ -3,22 +3,14 @@ package io.stillframe.storage.compact;
 import io.stillframe.environment.Environment;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Function;
 
 /** Runs a store's own tasks. One that fails stops the node, and none runs once the store is closed. */
 public final class StoreThreads {
     private final Environment environment;
     private final Loop timers;
     private final Executor flusher;
-    private final Executor flushHelpers;
     private final Executor compactor;
 
     /** Separate, because it may be in a long compaction of RocksDB. */
@@ -31,7 +23,6 @@ public final class StoreThreads {
         this.environment = environment;
         this.timers = timers;
         this.flusher = environment.newWorkers("store-flush", 1);
-        this.flushHelpers = environment.newWorkers("store-flush", environment.rangeLoops());
         this.compactor = environment.newBackgroundWorkers("store-compact", 1);
         this.reclaimer = environment.newWorkers("store-tidy", 1);
     }
@@ -47,32 +38,6 @@ public final class StoreThreads {
 
     void flush(Runnable task) {
         flusher.execute(guarded(task));
-    }
-
-    /** One for each writer. */
-    int flushersMax() {
-        return environment.rangeLoops();
-    }
-
-    /** Works on the parts side by side, and returns once all have ended. The caller does those that no helper has begun. */
-    <P, R> List<R> shareFlush(List<P> parts, Function<P, R> work) {
-        List<CompletableFuture<R>> results = new ArrayList<>();
-        Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
-        parts.forEach(part -> results.add(CompletableFuture.supplyAsync(() -> work.apply(part), waiting::add)));
-        Runnable worker = () -> {
-            for (Runnable next = waiting.poll(); next != null; next = waiting.poll()) {
-                next.run();
-            }
-        };
-        parts.stream().skip(1).forEach(_ -> flushHelpers.execute(worker));
-        worker.run();
-        try {
-            CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                    .join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
-        return results.stream().map(CompletableFuture::join).toList();
     }
 
     void compactAfter(Duration delay, Runnable task) {

@@ -11,7 +11,6 @@ import io.stillframe.storage.row.RowSource;
 import io.stillframe.storage.row.Stretches;
 import io.stillframe.storage.run.Run;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -125,24 +124,9 @@ public record MemtableView(
         return pieces;
     }
 
-    /** All its rows in order, cut into at most so many sources of like length, which share no key. */
-    public List<RowSource> allRows(int parts) {
-        int[] sorted = table.sorted(rows);
-        List<RowSource> sources = new ArrayList<>();
-        for (int from = 0, to; from < rows; from = to) {
-            to = Math.min(rows, from + Math.ceilDiv(rows, parts));
-            while (to < rows && haveSameKey(sorted[to - 1], sorted[to])) {
-                to++;
-            }
-            sources.add(
-                    new MemtableRows(this, Arrays.copyOfRange(sorted, from, to), Interval.ALL, Selection.EVERYTHING));
-        }
-        return sources;
-    }
-
-    private boolean haveSameKey(int address, int other) {
-        Arena arena = table.arena();
-        return Row.haveSameKey(arena.data(address), Arena.offset(address), arena.data(other), Arena.offset(other));
+    /** One sorted source, which is faster to read to its end than the pieces. */
+    public RowSource allRows() {
+        return new MemtableRows(this, table.sorted(rows), Interval.ALL, Selection.EVERYTHING);
     }
 
     public long estimateBytes(Span span) {
