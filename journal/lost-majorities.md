@@ -1,6 +1,6 @@
 # Bringing back only the spans that lost their majority
 
-**Not built.** A range whose majority is gone for good still needs a new cluster and a restore. This is what a design has to settle. All of it
+This is what a design had to settle, before [`range repair`](range-repair.md) was built. All of it
 is reasoned from the code.
 
 ## Two ways

@@ -17,13 +17,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "range",
-        description = "Show, split, merge and move key ranges.",
+        description = "Show, split, merge, move and repair key ranges.",
         subcommands = {
             RangeCommands.ListRanges.class,
             RangeCommands.Split.class,
             RangeCommands.Merge.class,
             RangeCommands.MoveLease.class,
-            RangeCommands.Trust.class
+            RangeCommands.Trust.class,
+            RepairCommand.class
         })
 final class RangeCommands extends Helpful {
     /** A command that answers with the ranges that it concerns. */

@@ -99,6 +99,10 @@ public final class Archive implements AutoCloseable {
         return ownership;
     }
 
+    public Lineage lineage() {
+        return new Lineage(this, keys, chooser, files);
+    }
+
     public Merges merges() {
         return new Merges(this, destination, keys, inventory);
     }

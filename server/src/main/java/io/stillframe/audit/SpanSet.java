@@ -18,15 +18,7 @@ public final class SpanSet {
     }
 
     public void remove(Span gone) {
-        List<Span> overlapping =
-                byStart
-                        .tailMap(Objects.requireNonNullElse(byStart.floorKey(gone.start()), gone.start()))
-                        .values()
-                        .stream()
-                        .takeWhile(span -> gone.endsAfter(span.start()))
-                        .filter(gone::overlaps)
-                        .toList();
-        for (Span span : overlapping) {
+        for (Span span : overlapping(gone)) {
             byStart.remove(span.start());
             if (span.start().isBefore(gone.start())) {
                 byStart.put(span.start(), span.withEnd(gone.start()));
@@ -40,5 +32,20 @@ public final class SpanSet {
     /** In key order. */
     public List<Span> spans() {
         return List.copyOf(byStart.values());
+    }
+
+    /** Its keys inside the bounds, in order. */
+    public List<Span> within(Span bounds) {
+        return overlapping(bounds).stream().map(bounds::intersect).toList();
+    }
+
+    private List<Span> overlapping(Span other) {
+        return byStart
+                .tailMap(Objects.requireNonNullElse(byStart.floorKey(other.start()), other.start()))
+                .values()
+                .stream()
+                .takeWhile(span -> other.endsAfter(span.start()))
+                .filter(other::overlaps)
+                .toList();
     }
 }

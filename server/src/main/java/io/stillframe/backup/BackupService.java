@@ -18,6 +18,7 @@ import io.stillframe.backup.imports.Batches;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.repair.RepairDesk;
 import io.stillframe.backup.restore.Loader;
 import io.stillframe.backup.schedule.Scheduler;
 import io.stillframe.backup.tasks.TaskHost;
@@ -116,6 +117,7 @@ public final class BackupService implements AutoCloseable {
         work = new WorkHost(cluster, this::newWorker);
         SecondReadings.serve(cluster, ranges, admission);
         ChangeSurvey.serve(cluster, ranges);
+        RepairDesk.serve(cluster, ranges, transfers);
         DestinationCheck.serve(cluster, transfers);
         Succession.serve(
                 cluster,
@@ -125,7 +127,7 @@ public final class BackupService implements AutoCloseable {
                         cluster::isUpgraded));
         cluster.whenLeading(leader -> {
             Term term = new Term(cluster, leader, coordinating, sender, ranges::now, environment.newRandom());
-            Scheduler.start(term);
+            RepairDesk.lead(term, Scheduler.start(term));
         });
     }
 

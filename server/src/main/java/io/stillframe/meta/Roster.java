@@ -38,7 +38,7 @@ public final class Roster {
         if (member == null) {
             missedAddress = true;
         }
-        String detour = detours.get(node);
+        String detour = isRemoved(node) ? null : detours.get(node);
         return detour == null && member != null && member.state().mayReturn() ? member.address() : detour;
     }
 
@@ -139,8 +139,26 @@ public final class Roster {
             release = Math.max(release, news.release());
             putAll(news.members());
             membersVersion = Math.max(membersVersion, highestVersion(news.members()));
-            save.accept(new ClusterView(settings, List.copyOf(members.values()), metaVoters, release));
+            save.accept(view());
         }
+    }
+
+    public ClusterView view() {
+        return new ClusterView(settings, List.copyOf(members.values()), metaVoters, release);
+    }
+
+    /** Once true it stays so, whatever a leader or a peer says. */
+    public boolean isRemoved(int node) {
+        Member member = members.get(node);
+        return member != null && member.state() == NodeStatus.State.REMOVED;
+    }
+
+    /** Removes nodes ahead of the leader, which there may not be. The caller saves the view. */
+    public void remove(List<Member> lost) {
+        putAll(lost.stream()
+                .map(member ->
+                        members.getOrDefault(member.id(), member.withVersion(0)).withState(NodeStatus.State.REMOVED))
+                .toList());
     }
 
     /** Notes a member heard of from a peer. Its version does not rise, so that the leader still sends all that came before. */
@@ -165,7 +183,8 @@ public final class Roster {
     private void putAll(List<Member> changed) {
         NavigableMap<Integer, Member> next = new TreeMap<>(members);
         for (Member member : changed) {
-            Member before = next.put(member.id(), member);
+            Member before =
+                    next.put(member.id(), isRemoved(member.id()) ? member.withState(NodeStatus.State.REMOVED) : member);
             if (before != null && (!before.address().equals(member.address()) || before.state() != member.state())) {
                 detours.remove(member.id());
             }

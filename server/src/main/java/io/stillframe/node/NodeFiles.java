@@ -145,6 +145,11 @@ final class NodeFiles {
         });
     }
 
+    CompletableFuture<Void> saveViewNow(ClusterView view) {
+        unsavedView = null;
+        return run(() -> write(view)).thenAccept(_ -> {});
+    }
+
     /** What {@link #load} found. */
     SavedTimelines timelinesAtStart() {
         return timelinesAtStart;

@@ -9,6 +9,7 @@ import io.stillframe.environment.Environment;
 import io.stillframe.governor.Governor;
 import io.stillframe.governor.Urgency;
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.NodeStatus;
@@ -215,6 +216,11 @@ final class Services implements AgentConfig.Host {
     @Override
     public CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt) {
         return files.saveTimelines(timelines, time, doubt);
+    }
+
+    @Override
+    public CompletableFuture<Void> saveView(ClusterView view) {
+        return files.saveViewNow(view);
     }
 
     @Override

@@ -98,6 +98,8 @@ public interface Ranges {
 
     Integrity integrity();
 
+    RepairPort repairs();
+
     /** The result of {@link #leaseTime()}. Adjacent spans are joined. */
     record LeaseTime(long timestamp, List<Span> spans) {}
 }

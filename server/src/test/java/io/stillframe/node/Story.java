@@ -23,6 +23,7 @@ import java.util.function.Function;
  * has one range and one key. A node is named by the id that it first had.
  */
 final class Story {
+    private final List<TestNode> retired = new ArrayList<>();
     private static final Key KEY = Key.of("k");
 
     /** An answer that takes longer counts as none. */
@@ -138,6 +139,10 @@ final class Story {
 
     /** Drains the node, and removes it. */
     private void retire(TestNode node) {
+        // A call to a node that is about to stop would fail.
+        cluster.eventually(
+                "the stop of the nodes that were retired",
+                () -> retired.stream().noneMatch(TestNode::isUp));
         int id = node.id();
         cluster.call(new Admin.DrainNode(id, false));
         cluster.eventually(
@@ -146,6 +151,7 @@ final class Story {
                         && !cluster.status().metaVoters().contains(id));
         cluster.runFor(Duration.ofSeconds(2));
         cluster.call(new Admin.RemoveNode(id));
+        retired.add(node);
     }
 
     private void deafen(TestNode node) {

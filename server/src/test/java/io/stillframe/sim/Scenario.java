@@ -8,6 +8,7 @@ import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.Extra;
 import io.stillframe.sim.cluster.RecoveryScenario;
+import io.stillframe.sim.cluster.RepairScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
 import java.util.Locale;
@@ -44,6 +45,8 @@ public enum Scenario {
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
     CONTINUOUS,
+    /** Whole nodes, of which so many are lost that ranges must be repaired. The lost nodes return. */
+    REPAIR,
     /** Whole nodes that move to new addresses, one by one and all at once, and then a copy of one beside its original. */
     ADDRESSES,
     /** Whole nodes on machines that withhold the processor. */
@@ -87,6 +90,7 @@ public enum Scenario {
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
             case OUTAGE -> new OutageScenario(simulator).run();
+            case REPAIR -> new RepairScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();

@@ -230,6 +230,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                     ? found.plan(Kind.FULL_WITH_HISTORY, start, asOf)
                     : found.plan(Kind.FULL, asOf, asOf);
         }
+        times.windows.requireFollowable(start);
         if (start < oldest) {
             throw new StillframeException(
                     ErrorCode.TOOOLD,

@@ -61,7 +61,7 @@ public final class Coordinator {
         this.term = term;
         this.store = new JobStore(term);
         this.provenance = new Provenance(term, store);
-        this.times = new ReadTimes(store, provenance);
+        this.times = new ReadTimes(store, provenance, new LostWindows(term.leader()));
         this.protections = new Protections(term, times);
         this.summariser = new Summariser(term, store);
         this.inheritance = new Inheritance(term, schedules);

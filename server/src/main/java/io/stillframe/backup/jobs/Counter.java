@@ -6,7 +6,7 @@ import io.stillframe.meta.MetaTable;
 
 /** Gives out ids that are never used again, even after their rows have been deleted. */
 public final class Counter {
-    private static final String KEY = "last";
+    static final String KEY = "last";
 
     record Row(long value) {}
 

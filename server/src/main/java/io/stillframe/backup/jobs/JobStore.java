@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class JobStore {
     private static final Knob DELETES_PER_COMMIT = Knob.limit("checkpoints deleted at once", 5_000);
 
+    static final String IDS = "job-ids.1";
     private static final String ROUND_TIME_KEY = "highest";
 
     record RoundTime(long timestamp) {}
@@ -38,7 +39,7 @@ final class JobStore {
         this.checkpoints = term.leader().table("checkpoints.1", Output.class);
         this.summaries = term.leader().table("summaries.1", Summary.class);
         this.roundTimes = term.leader().table("round-time.1", RoundTime.class);
-        this.ids = new Counter(term.leader(), "job-ids.1");
+        this.ids = new Counter(term.leader(), IDS);
     }
 
     /** Oldest first. */

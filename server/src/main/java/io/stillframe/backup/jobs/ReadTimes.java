@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Which timestamps a job can read at, and which versions it must read there in view of the restores. */
 public final class ReadTimes {
+    final LostWindows windows;
     private final JobStore store;
     private final Provenance provenance;
 
-    ReadTimes(JobStore store, Provenance provenance) {
+    ReadTimes(JobStore store, Provenance provenance, LostWindows windows) {
+        this.windows = windows;
         this.store = store;
         this.provenance = provenance;
     }
@@ -30,6 +32,7 @@ public final class ReadTimes {
         boolean given = order.asOf() != JobCalls.NEWEST;
         long asOf = given ? order.asOf() : now;
         requireNotFuture(asOf, now);
+        windows.requireUsable(asOf, given);
         Job restore = restoreInTheWayAt(asOf);
         if (restore == null) {
             return asOf;
@@ -61,6 +64,7 @@ public final class ReadTimes {
         if (ended != null) {
             throw waitFor(ended);
         }
+        windows.requireUsable(asOf, false);
         return store.raiseRoundTime(asOf);
     }
 
@@ -114,8 +118,9 @@ public final class ReadTimes {
 
     /** The first time at which a backup can start or end, if the history before this one is gone. */
     public long firstUsable(long oldestRetained) {
-        long time = oldestRetained;
-        while (historyFor(time) < oldestRetained) {
+        long oldest = Math.max(oldestRetained, windows.historyFrom());
+        long time = oldest;
+        while (historyFor(time) < oldest) {
             time = replacementsAt(time).mapToLong(Window::last).min().orElseThrow() + 1;
         }
         return time;
@@ -127,6 +132,10 @@ public final class ReadTimes {
                 .filter(job -> !job.kind().loadsKeys() && job.plan() instanceof Plan.Settled)
                 .mapToLong(Job::asOf)
                 .reduce(store.roundTime(), Math::max);
+    }
+
+    boolean isGated() {
+        return provenance.isGated();
     }
 
     private @Nullable Window windowOf(Job job) {

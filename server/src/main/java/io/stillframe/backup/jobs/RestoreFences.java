@@ -52,11 +52,10 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
     CompletableFuture<Long> check() {
         run.waitFor("the check that no key is in use");
         if (job.order().mode().compares()) {
-            return term.cluster().now();
+            return term.nowIn(job.order().span());
         }
         Fence fence = current();
-        return term.cluster()
-                .now()
+        return term.nowIn(job.order().span())
                 .thenCompose(now -> walk(span -> fence.requireEmpty(span, now, this::inUse))
                         .exceptionallyCompose(RestoreFences::retryIfTooOld)
                         .thenApply(_ -> now));
@@ -96,8 +95,7 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
         Baseline baseline = job.restore().baseline();
         // A coordinator of version 0.3.0 keeps no baseline, and has sealed the span itself.
         long least = baseline == null ? 0 : baseline.at();
-        return term.cluster()
-                .now()
+        return term.nowIn(job.order().span())
                 .thenCompose(now -> walk(span -> fence.seal(span, Math.max(now, least))))
                 .exceptionallyCompose(RestoreFences::retryIfTooOld);
     }

@@ -172,8 +172,7 @@ final class RestoreProcedure implements Procedure {
 
     private CompletableFuture<Job> beginDryRun(Job job) {
         return divide(job, liveNodes())
-                .thenCompose(division -> term.cluster()
-                        .now()
+                .thenCompose(division -> term.nowIn(job.order().span())
                         .thenApply(now -> job.with(
                                         job.restore().comparingWith(now, RestoreSlice.bytesOf(division.slices())))
                                 .in(Phase.WORKING)));
@@ -241,8 +240,7 @@ final class RestoreProcedure implements Procedure {
      * time counts the restore as still running.
      */
     CompletableFuture<Job> afterLastWrite(Job job, Phase next) {
-        return term.cluster()
-                .now()
+        return term.nowIn(job.order().span())
                 .thenApply(now -> Math.max(now, times.highestInUse() + 1))
                 .thenApply(visibleAt ->
                         job.with(job.restore().withVisibleAt(visibleAt)).in(next));

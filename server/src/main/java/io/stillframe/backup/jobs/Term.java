@@ -3,8 +3,12 @@ package io.stillframe.backup.jobs;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
+import io.stillframe.protocol.Now;
+import io.stillframe.protocol.NowIn;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,6 +31,14 @@ public record Term(
 
     public long time() {
         return clock.getAsLong();
+    }
+
+    /** A timestamp at or after every write in the span. It needs no range outside that. */
+    CompletableFuture<Long> nowIn(Span span) {
+        return span.equals(Span.ALL)
+                ? cluster.now()
+                : cluster.call(cluster.nodeId(), new NowIn(span), Duration.ofSeconds(10))
+                        .thenApply(Now.Reply::timestamp);
     }
 
     /** A row key that sorts as the number does. */

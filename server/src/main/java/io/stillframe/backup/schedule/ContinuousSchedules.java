@@ -6,6 +6,7 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.backup.continuous.Reach;
 import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.JobsInRepair;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import java.time.Duration;
@@ -151,8 +152,11 @@ final class ContinuousSchedules {
         return warnings;
     }
 
-    private static boolean takesRounds(Schedule schedule) {
-        return schedule.continuous() && schedule.chained() && !schedule.paused();
+    private boolean takesRounds(Schedule schedule) {
+        return schedule.continuous()
+                && schedule.chained()
+                && !schedule.paused()
+                && !new JobsInRepair(coordinator).windows().isOpen();
     }
 
     private ContinuousBackup start(Schedule started) {

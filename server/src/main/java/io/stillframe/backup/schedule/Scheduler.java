@@ -57,7 +57,7 @@ public final class Scheduler {
     }
 
     /** Runs the jobs and the schedules, and answers the calls about them, until the term ends. */
-    public static void start(Term term) {
+    public static SchedulesInRepair start(Term term) {
         ScheduleStore store = new ScheduleStore(term);
         Crews crews = new Crews(term, store);
         CrewMerger merger = new CrewMerger(term, store, crews);
@@ -92,6 +92,7 @@ public final class Scheduler {
         term.leader().addWarnings(view::warnings);
         new ScheduleDesk(term, scheduler.store, view).open();
         Succession.start(term, scheduler::collectionsInUse);
+        return new SchedulesInRepair(coordinator, store, scheduler.continuous);
     }
 
     private Stream<Location> collectionsInUse() {

@@ -61,6 +61,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private final Handlers handlers = new Handlers();
     private final LeaderLink link;
     private final Reporter reporter;
+    private final LostNodes lostNodes;
     private final ClusterTime time;
     private final Timekeeper timekeeper;
     private final List<Consumer<Settings>> settingsListeners = new ArrayList<>();
@@ -80,11 +81,13 @@ public final class Agent implements Cluster, AutoCloseable {
         this.config = config;
         roster = config.roster();
         ranges = config.ranges();
+        lostNodes = new LostNodes(this, config);
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
         link = new LeaderLink(this, roster, () -> leader, config.random());
         reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
+        lostNodes.register();
         answerPeers();
         answerLookups(new RouteFinder(this, ranges, roster, link));
         LeaderCalls.forward(this);
@@ -286,7 +289,16 @@ public final class Agent implements Cluster, AutoCloseable {
         String address = roster.addressOf(node);
         return address == null
                 ? Futures.on(loop, Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " has no known address"))
-                : caller.call(node, address, call, timeout);
+                : watched(caller.call(node, address, call, timeout));
+    }
+
+    private <R> CompletableFuture<R> watched(CompletableFuture<R> answer) {
+        answer.whenComplete((_, failure) -> {
+            if (failure != null) {
+                lostNodes.onCallFailed(failure);
+            }
+        });
+        return answer;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.stillframe.meta.agent;
 
 import io.stillframe.environment.Tuning;
+import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Member;
@@ -12,6 +13,7 @@ import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -62,5 +64,8 @@ public record AgentConfig(
 
         /** An operator has removed this node from the cluster. */
         void onRemoved();
+
+        /** Completes on the control loop, once it is on disk. */
+        CompletableFuture<Void> saveView(ClusterView view);
     }
 }

@@ -1,6 +1,7 @@
 package io.stillframe.meta.agent;
 
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Member;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
@@ -144,7 +145,9 @@ final class LeaderLink {
                         ErrorCode.UNAVAILABLE,
                         "the metadata group has no leader; ranges that have a majority still serve. Start a majority of"
                                 + " its nodes, or all of them if one has rebooted (its log says what it waits for): "
-                                + String.join(", ", roster.seeds())));
+                                + String.join(", ", roster.seeds())
+                                + ". If most of them are gone for good, run `stillframe range repair --lost ID,... --destroyed`; their ids are "
+                                + roster.metaVoters().stream().map(Member::id).toList()));
             }
         }
     }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * survey, and then writes all that differs. It writes no descriptor before that, since the row might be the newer.
  */
 public final class DirectoryStore {
-    private static final String IDS_RESERVED = "range-ids-reserved";
+    static final String IDS_RESERVED = "range-ids-reserved";
     private static final int IDS_PER_RESERVATION = 256;
     private static final int ROWS_PER_TURN = 256;
     private static final Duration PAUSE = Duration.ofNanos(100_000);

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * marked for any thread.
  */
 public final class Leader {
-    private static final String CURRENT = "current";
+    static final String SETTINGS = "meta.settings";
+    static final String CURRENT = "current";
     private static final Duration PUBLISH_PERIOD = Duration.ofMillis(250);
 
     /** The nodes as they were a moment ago. Nobody changes it. */
@@ -74,7 +75,7 @@ public final class Leader {
         ended = Futures.on(loop, lease.ended());
         this.catalog = catalog;
         rows = catalog.rows;
-        settingsTable = rows.table("meta.settings", Settings.class);
+        settingsTable = rows.table(SETTINGS, Settings.class);
         settings = settingsTable.rows().getOrDefault(CURRENT, Settings.DEFAULTS);
         members = new Members(rows, loop);
         upgrade = new Upgrade(rows, members, founding);

@@ -5,6 +5,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
+import io.stillframe.meta.Loss;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
@@ -116,6 +117,12 @@ public final class LeaderCalls {
             leader.nodeCommands.remove(call.id());
             return new Call.Ok();
         });
+        answer(Loss.RemoveBanned.class, call -> {
+            call.nodes().stream()
+                    .filter(id -> leader.members.get(id).state() != NodeStatus.State.REMOVED)
+                    .forEach(id -> leader.members.setState(id, NodeStatus.State.REMOVED));
+            return new Call.Ok();
+        });
         leader.handle(Admin.SetSetting.class, this::set);
         leader.handle(InheritSettings.class, this::inherit);
         leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
@@ -204,6 +211,7 @@ public final class LeaderCalls {
                 jobs.unprovedSeconds(),
                 Stream.of(
                                 leader.nodeCommands.warnings(nodes),
+                                leader.nodeCommands.remedy(shortfall),
                                 leader.upgrade.warnings(),
                                 leader.warnings(),
                                 jobs.warnings())

@@ -24,6 +24,9 @@ import java.util.stream.Collectors;
 
 /** The leader's record of which nodes belong to the cluster, and which of them it hears from. */
 final class Members {
+
+    static final String TABLE = "meta.nodes";
+
     /** How late a report may be before its node counts as down. */
     private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -50,7 +53,7 @@ final class Members {
         this.loop = loop;
         termStartNanos = loop.nanoTime();
         reviewedNanos = termStartNanos;
-        table = rows.table("meta.nodes", Member.class);
+        table = rows.table(TABLE, Member.class);
         table.rows().values().forEach(this::index);
     }
 

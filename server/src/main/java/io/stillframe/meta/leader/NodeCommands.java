@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.SortedSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The operator's commands on nodes, and the cluster's health. */
 final class NodeCommands {
@@ -144,6 +145,21 @@ final class NodeCommands {
         // A dead voter that has a successor still raises the majority, until it is removed.
         int spare = counted - (group.voters().size() / 2 + 1);
         return counted < factor || spare < factor / 2;
+    }
+
+    /** Names the way out for ranges that have no majority. */
+    List<String> remedy(Shortfall shortfall) {
+        String down = members.all().stream()
+                .filter(member -> !members.isLive(member.id())
+                        && (member.state().mayReturn()
+                                || !directory.holdings(member.id()).rangeIds().isEmpty()))
+                .map(member -> String.valueOf(member.id()))
+                .collect(Collectors.joining(","));
+        return shortfall.unavailable() == 0 || down.isEmpty()
+                ? List.of()
+                : List.of(
+                        "%d ranges have no majority, and backups wait for them; start the nodes that are down or, if those are gone for good, run `stillframe range repair --lost %s`"
+                                .formatted(shortfall.unavailable(), down));
     }
 
     /** What the live nodes say of themselves, such as that a certificate is about to expire. */

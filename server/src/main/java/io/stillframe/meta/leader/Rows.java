@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's rows in one term. They change in memory at once, and in the metadata group's log in the same order. */
 final class Rows {
-    private static final long FORMAT_VERSION = 1;
-    private static final String FORMAT = "format";
+    static final String NUMBERS = "meta.numbers";
+    static final long FORMAT_VERSION = 1;
+    static final String FORMAT = "format";
 
     private final MetaLease lease;
     private final Loop loop;
@@ -34,7 +35,7 @@ final class Rows {
         this.lease = lease;
         this.loop = loop;
         initialRows = lease.initialRows();
-        numbers = table("meta.numbers", Long.class);
+        numbers = table(NUMBERS, Long.class);
         Invariants.check(
                 number(FORMAT) <= FORMAT_VERSION, "the metadata was written by a newer Stillframe: upgrade this node");
         protections = table("meta.protections", Protection.class);

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * that the release before it knows, so that a cluster can be upgraded one node at a time.
  */
 final class Upgrade {
-    private static final String NUMBER = "release";
+    static final String NUMBER = "release";
 
     private final Founding founding;
     private final Rows rows;

@@ -37,6 +37,7 @@ public final class Timelines {
     private final NavigableMap<Long, Timeline> binding = new TreeMap<>();
     private final SequencedMap<Long, Timeline> offered = new LinkedHashMap<>();
     private final WallLead wallLead = new WallLead();
+    private final Contacts contacts = new Contacts();
     private List<Long> bindingIds = List.of();
     private long established = Charter.NONE;
     private long floor;
@@ -185,6 +186,7 @@ public final class Timelines {
     /** Takes in the answer to a question that was asked at that reading of this node's steady clock. */
     public void hear(int node, Readings answer, long askedNanos) {
         long nowNanos = environment.steadyNanos();
+        contacts.note(node, askedNanos);
         for (Readings.Reading reading : answer.timelines()) {
             if (reading.charter().id() == answer.established()) {
                 establish(reading.charter(), answer.floor());
@@ -290,6 +292,10 @@ public final class Timelines {
             Bounds bounds = timeline.bounds(nowNanos);
             union = union == null || bounds == null ? null : union.union(bounds);
         }
+        boolean knowsTime = union != null && union.width() <= ClusterClock.WIDTH_MAX.toNanos();
+        clock.setCutOff(!knowsTime
+                && !binding.values().stream()
+                        .allMatch(timeline -> contacts.reachHalfOf(timeline.charter(), self, nowNanos)));
         clock.setBounds(union, binding.size() == 1 ? binding.firstKey() : Charter.NONE, nowNanos);
     }
 }

@@ -7,6 +7,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +127,24 @@ public final class Holds {
                 writeDue(holdsOn(hold.key), put);
             }
         }
+    }
+
+    /**
+     * The versions of the increments that have committed and only wait their turn, if all undecided tries abort. Those up to
+     * a key's newest version are taken to be in that.
+     */
+    public List<Version> queuedVersions(Function<Key, Version> newest) {
+        Holds queued = new Holds();
+        for (Hold hold : oldestFirst) {
+            Version base = hold.committed ? newest.apply(hold.key) : null;
+            if (base != null && base.timestamp() <= hold.floor) {
+                byte[] digits = base.value();
+                queued.add(hold, digits == null ? 0 : Long.parseLong(new String(digits, StandardCharsets.US_ASCII)));
+            }
+        }
+        List<Version> versions = new ArrayList<>();
+        List.copyOf(queued.unpublished).forEach(held -> queued.writeDue(held, versions::add));
+        return versions;
     }
 
     private void writeDue(KeyHolds held, Consumer<Version> put) {

@@ -26,6 +26,8 @@ import io.stillframe.range.copy.Mending;
 import io.stillframe.range.copy.Starvation;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.repair.LocalRepairs;
+import io.stillframe.range.repair.Workshop;
 import io.stillframe.range.replica.FlushPace;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.MarkTable;
@@ -85,6 +87,7 @@ final class LoopParts implements Replica.Events {
     final Transactions requests;
     final HeldLeases leases;
     final LocalTimelines timelines;
+    final LocalRepairs repairs;
 
     private final NodeParts shared;
     private final Merges merges;
@@ -201,6 +204,8 @@ final class LoopParts implements Replica.Events {
                 new Requests(services, replicas, shared.store, reads, new EarlyReads(node, replicas, shared.store));
         requests = new Transactions(services, replicas, ofOneRange, writer, config.courier());
         leases = new HeldLeases(replicas, clock);
+        repairs = new LocalRepairs(new Workshop(
+                node, replicas, shared.store, writer, shared.background, shared.damage, flusher, lifecycle, clock));
         timelines = new LocalTimelines(node, replicas, clock, shared.services.timelines(), shared.timeExchange);
     }
 

@@ -18,6 +18,7 @@ import io.stillframe.range.Integrity;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
+import io.stillframe.range.RepairPort;
 import io.stillframe.range.ReplicaStatus;
 import io.stillframe.range.SealedData;
 import io.stillframe.range.TimelinePort;
@@ -143,8 +144,8 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     private void tick() {
-        // A range that has had several voters never goes back to one.
-        soleVoter = soleVoter
+        // Only a repair takes a range that has had several voters back to one.
+        soleVoter = (parts.repairs.takeRefounded() || soleVoter)
                 && replicas.all().stream()
                         .anyMatch(replica -> replica.descriptor().voters().size() == 1);
         shared.services.wal().setOnlyCopy(soleVoter);
@@ -379,6 +380,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public Integrity integrity() {
         return integrity;
+    }
+
+    @Override
+    public RepairPort repairs() {
+        return parts.repairs;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.stillframe.range.reshape;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Version;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Raft;
 import io.stillframe.range.apply.Applier;
@@ -20,6 +21,7 @@ import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
 import io.stillframe.range.state.Tombstone;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -218,6 +220,32 @@ public final class Lifecycle implements Applier.Listener {
         range.members().forEach(replica::track);
         writer.run(stored -> stored.replace(old, fresh), () -> {});
         return replica;
+    }
+
+    /**
+     * Hands a held replica's keys to new ranges or, given none, completes their own held and hollow replicas. Returns the
+     * heirs' replicas, to be {@linkplain #install installed} once the store has been flushed.
+     */
+    public List<Replica> succeed(
+            @Nullable Replica former, List<RangeState> heirs, List<Version> versions, List<Version> rows) {
+        if (former == null) {
+            writer.run(stored -> stored.succeed(null, Tombstone.NONE, heirs, versions, rows), () -> {});
+            return heirs.stream()
+                    .map(heir -> requireNonNull(replicas.get(heir.shape().id())))
+                    .toList();
+        }
+        RangeState state = former.state();
+        Tombstone tombstone = Tombstone.at(former.shape().generation()).withVoteOf(former.log);
+        former.close();
+        writer.run(
+                stored -> stored.succeed(state, tombstone, heirs, versions, rows),
+                () -> tombstones.onWritten(former.id, tombstone));
+        forget(former);
+        List<Replica> hollow = heirs.stream()
+                .map(heir -> open(RangeState.hollow(heir.shape().descriptor())))
+                .toList();
+        hollow.forEach(Replica::hold);
+        return hollow;
     }
 
     /** Gives a held, hollow replica the state of a copy that is on disk. */

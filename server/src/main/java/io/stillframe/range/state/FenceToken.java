@@ -32,6 +32,10 @@ public final class FenceToken {
     }
 
     static boolean isSameJob(long token, long other) {
-        return (Math.abs(token) & JOB_MASK) == (Math.abs(other) & JOB_MASK);
+        return jobOf(token) == jobOf(other);
+    }
+
+    static long jobOf(long token) {
+        return Math.abs(token) & JOB_MASK;
     }
 }

@@ -58,4 +58,10 @@ public final class MetaRows {
             }
         }
     }
+
+    /** Makes the same changes to rows by name. */
+    public static void write(List<Version> changes, Map<String, byte[]> rows) {
+        changes.forEach(row ->
+                rows.compute(new String(row.key().bytes(), UTF_8).substring(PREFIX.length()), (_, _) -> row.value()));
+    }
 }

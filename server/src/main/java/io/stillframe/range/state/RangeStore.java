@@ -260,6 +260,51 @@ public final class RangeStore {
         commit((_, page) -> page.save(copied));
     }
 
+    /** Adds versions that come from no log, and sets or deletes system rows. */
+    public void add(List<Version> versions, List<Version> rows) {
+        commit((batch, _) -> {
+            versions.forEach(batch::put);
+            MetaRows.write(rows, batch);
+        });
+    }
+
+    /** Gives a replica's keys to its heirs, which are in key order, and deletes those that none of them has. */
+    public void succeed(
+            @Nullable RangeState former,
+            Tombstone tombstone,
+            List<RangeState> heirs,
+            List<Version> versions,
+            List<Version> rows) {
+        commit((batch, page) -> {
+            if (former != null && former.shape.descriptor().holdsKeys()) {
+                clearAllBut(heirs, former.shape.span(), batch);
+                bury(former, tombstone, batch, page);
+            } else if (former != null) {
+                page.forget(former);
+            }
+            versions.forEach(batch::put);
+            MetaRows.write(rows, batch);
+            for (RangeState heir : heirs) {
+                noteForm(heir);
+                heir.publishHolds();
+                page.save(heir);
+            }
+        });
+    }
+
+    private static void clearAllBut(List<RangeState> heirs, Span whole, Store.Batch batch) {
+        Key from = whole.start();
+        for (RangeState heir : heirs) {
+            if (from.isBefore(heir.shape.span().start())) {
+                batch.clear(new Span(from, heir.shape.span().start()));
+            }
+            from = heir.shape.span().end();
+        }
+        if (heirs.getLast().shape.span().endsBefore(whole)) {
+            batch.clear(whole.withStart(from));
+        }
+    }
+
     private void bury(RangeState state, Tombstone tombstone, Store.Batch batch, JournalPage page) {
         page.forget(state);
         putTombstone(state.shape.id(), tombstone, batch);

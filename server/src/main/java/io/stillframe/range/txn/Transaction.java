@@ -6,6 +6,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.range.state.Heirs;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ final class Transaction {
         ReplicaView view = decider == null ? null : decider.view();
         if (decider == null || view == null || !view.serves(anchor)) {
             answer(new Response.Redirect(coordinator.requests.route(anchor)));
+        } else if (attempt.firstSentAt() < Heirs.repairedAt(view.shape(), anchor)) {
+            // Its receipt may have been lost, while its other parts stand.
+            answer(new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "its range has been repaired since"));
         } else {
             current = new Try(coordinator, this, decider, view, inKeyOrder);
             current.begin();

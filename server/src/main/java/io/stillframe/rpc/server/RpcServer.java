@@ -39,6 +39,7 @@ public final class RpcServer implements AutoCloseable {
     public static final Duration REVIEW_PERIOD = Duration.ofSeconds(1);
 
     final Self self;
+    private final Bans bans;
     final NodeMemory memory;
     final Backlogs backlogs;
     final ClientCount clients;
@@ -75,6 +76,7 @@ public final class RpcServer implements AutoCloseable {
         this.nanoTime = environment::steadyNanos;
         this.network = environment.network();
         this.self = self;
+        bans = new Bans(environment::steadyNanos);
         memory = environment.memory();
         backlogs = new Backlogs(memory);
         clients = new ClientCount(ClientCount.affordable(memory, OpenFiles.NATIVE_CLIENTS));
@@ -135,6 +137,10 @@ public final class RpcServer implements AutoCloseable {
     /** For one thread to call every {@link #REVIEW_PERIOD}. While the node stays behind, it then admits fewer writes. */
     public void reviewBacklogs() {
         backlogs.review();
+    }
+
+    public Bans bans() {
+        return bans;
     }
 
     public RpcServer listen(String address) {

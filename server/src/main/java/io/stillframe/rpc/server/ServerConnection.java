@@ -53,6 +53,7 @@ final class ServerConnection implements Network.Receiver {
     private final Responder ownLoop = new Responder();
     private volatile Phase phase = Phase.GREETING;
     private boolean counted;
+    private int callerNode = RangeDescriptor.NO_NODE;
 
     /** Set before the phase that lets requests in. */
     private boolean knowsExpiry;
@@ -76,7 +77,11 @@ final class ServerConnection implements Network.Receiver {
             switch (phase) {
                 case GREETING -> greet(Hello.read(frame));
                 case REQUESTS -> onRequestOrCall(frame);
-                case PEER_FRAMES -> server.receive(connection, frame);
+                case PEER_FRAMES -> {
+                    if (server.bans().admitsFrameOf(callerNode)) {
+                        server.receive(connection, frame);
+                    }
+                }
                 case CLOSED -> {}
             }
         } catch (StillframeException e) {
@@ -162,6 +167,7 @@ final class ServerConnection implements Network.Receiver {
             }
         }
         knowsExpiry = caller.knowsExpiry();
+        callerNode = caller.nodeId();
         phase = caller.opensLink() ? Phase.PEER_FRAMES : Phase.REQUESTS;
         connection.send(own.toFrame());
     }
@@ -325,6 +331,10 @@ final class ServerConnection implements Network.Receiver {
     }
 
     private boolean admit(long id, Backlog.Part backlog, long cost) {
+        if (server.bans().isBanned(callerNode)) {
+            respondOrClose(id, new Response.Failure(ErrorCode.UNAVAILABLE, Bans.REFUSAL));
+            return false;
+        }
         boolean admitted = backlog.tryAdmit(cost);
         if (!admitted) {
             respondOrClose(id, backlog.refusal());

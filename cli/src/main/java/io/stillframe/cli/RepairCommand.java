@@ -1,0 +1,168 @@
+package io.stillframe.cli;
+
+import io.stillframe.archive.destination.Destinations;
+import io.stillframe.backup.api.RepairCalls.CutTransaction;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.RepairCalls.RepairReport;
+import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.protocol.Timestamps;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "repair",
+        description =
+                "Bring back the ranges that lost their majority, from their survivors and the backups, and wait until they serve. The lost nodes are removed for good.")
+final class RepairCommand extends ClusterAction {
+
+    private static final int TRANSACTIONS_SHOWN_MAX = 20;
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
+    @Option(
+            names = "--lost",
+            required = true,
+            split = Arguments.LIST,
+            splitSynopsisLabel = ",",
+            paramLabel = "ID",
+            description = "The nodes that are gone. All others must be running.")
+    List<Integer> lost;
+
+    @Option(
+            names = "--from",
+            paramLabel = "URI",
+            description = "The collection to read. Default: the schedules' newest.")
+    @Nullable
+    String from;
+
+    @Mixin
+    KeyFileOption keyFile;
+
+    @Option(
+            names = "--destroyed",
+            description =
+                    "Your word that the lost nodes will never run again. Without it, the repair waits until they have been silent for ten minutes.")
+    boolean destroyed;
+
+    @Option(
+            names = "--without-backup",
+            description =
+                    "Use only the survivors, as when the collection is lost too. Schedules then go on from a new full.")
+    boolean withoutBackup;
+
+    @Option(
+            names = "--accept-empty",
+            description = "Let keys of which neither a replica nor a backup is left come back absent.")
+    boolean acceptEmpty;
+
+    @Option(names = "--dry-run", description = "Show the plan, and change nothing.")
+    boolean dryRun;
+
+    @Override
+    void run() throws InterruptedException {
+        if (from != null && withoutBackup) {
+            throw badUsage("give either --from or --without-backup.");
+        }
+        if (from == null && keyFile.file != null) {
+            throw badUsage("--key-file goes with --from. A schedule has its own.");
+        }
+        RepairRanges request = new RepairRanges(
+                lost.stream().distinct().sorted().toList(),
+                from == null ? null : Destinations.normalize(from),
+                keyFile.keyFile(),
+                withoutBackup,
+                acceptEmpty,
+                destroyed,
+                false);
+        RepairReport plan = cluster().callAnyNode(request.withDryRun(true));
+        if (dryRun) {
+            answer(plan, () -> plan.waitingFor() == null ? outcome(plan) : plan(plan));
+            return;
+        }
+        if (plan.waitingFor() != null) {
+            note(plan(plan));
+        }
+        RepairReport report = carryOut(request);
+        answer(
+                report,
+                () -> plan.waitingFor() != null && report.spans().isEmpty()
+                        ? "Every key serves, and no range had to be made anew."
+                        : outcome(report));
+    }
+
+    private RepairReport carryOut(RepairRanges request) throws InterruptedException {
+        String told = null;
+        while (true) {
+            RepairReport report = cluster().callAnyNode(request);
+            if (report.waitingFor() == null) {
+                return report;
+            }
+            if (!report.waitingFor().equals(told)) {
+                told = report.waitingFor();
+                note("Waiting " + (report.waitSeconds() > 0 ? Text.seconds(report.waitSeconds()) + " " : "") + "for "
+                        + told + ".");
+            }
+            Thread.sleep(PAUSE);
+        }
+    }
+
+    private static String plan(RepairReport plan) {
+        List<String> lines = new ArrayList<>(List.of("Plan: remove nodes " + Text.list(plan.lost()) + " for good"
+                + (plan.waitSeconds() > 0
+                        ? ", wait " + Text.seconds(plan.waitSeconds()) + " until they could no longer answer"
+                        : "")
+                + ", and repair " + plan.spans().size() + " spans."));
+        if (!plan.spans().isEmpty()) {
+            lines.add(table(plan.spans()));
+        }
+        lines.addAll(plan.notes());
+        return String.join("\n", lines);
+    }
+
+    private static String outcome(RepairReport report) {
+        if (report.spans().isEmpty()) {
+            return "No range has lost its majority with nodes " + Text.list(report.lost())
+                    + ". 'node remove' forgets a dead node.";
+        }
+        List<String> lines = new ArrayList<>(List.of(
+                "Repaired " + report.spans().size() + " spans. Their writes between the two times may be lost.",
+                table(report.spans()),
+                "A transaction of that period may have lost only its part in these spans."));
+        List<CutTransaction> cut = report.transactions();
+        if (!cut.isEmpty()) {
+            Table table = new Table("TIMESTAMP", "KEYS");
+            cut.stream()
+                    .limit(TRANSACTIONS_SHOWN_MAX)
+                    .forEach(transaction -> table.row(
+                            transaction.timestamp() == 0 ? null : transaction.timestamp(),
+                            Text.list(transaction.keys())));
+            lines.add(cut.size() + " were unfinished, and may be cut in half"
+                    + (cut.size() > TRANSACTIONS_SHOWN_MAX ? ". Repeat the command with --json to see all." : ":"));
+            lines.add(table.toString());
+        }
+        return String.join("\n", lines);
+    }
+
+    private static String table(List<RepairedSpan> spans) {
+        Table table = new Table("START", "END", "SOURCE", "NODE", "EXACT THROUGH", "LOST UNTIL");
+        for (RepairedSpan span : spans) {
+            table.row(
+                    span.start().isEmpty() ? "(first)" : span.start(),
+                    span.end().isEmpty() ? "(last)" : span.end(),
+                    span.source(),
+                    span.node(),
+                    moment(span.exactThrough()),
+                    moment(span.lostUntil()));
+        }
+        return table.toString();
+    }
+
+    private static @Nullable Instant moment(long timestamp) {
+        return timestamp == 0 ? null : Timestamps.toInstant(timestamp);
+    }
+}

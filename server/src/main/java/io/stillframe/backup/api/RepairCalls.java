@@ -1,0 +1,102 @@
+package io.stillframe.backup.api;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The operator's call for ranges that have lost their majority. The reply is what users see as JSON. */
+public final class RepairCalls {
+
+    private RepairCalls() {}
+
+    /**
+     * Takes the next step of a repair. Repeat it until the reply waits for nothing. Any node takes it, even without a
+     * metadata leader.
+     *
+     * @param from a collection to use in place of the schedules'
+     * @param destroyed the operator's word that the lost nodes will never run again
+     */
+    public record RepairRanges(
+            List<Integer> lost,
+            @Nullable String from,
+            @Nullable String keyFile,
+            boolean withoutBackup,
+            boolean acceptEmpty,
+            boolean destroyed,
+            boolean dryRun)
+            implements Call<RepairReport> {
+
+        public RepairRanges withDryRun(boolean only) {
+            return new RepairRanges(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, only);
+        }
+    }
+
+    /**
+     * The plan, or what has been done for these lost nodes, by this command or an earlier one.
+     *
+     * @param waitSeconds how long until the lost nodes could no longer answer
+     * @param waitingFor null once there is nothing left to do
+     */
+    public record RepairReport(
+            List<Integer> lost,
+            List<RepairedSpan> spans,
+            List<CutTransaction> transactions,
+            List<String> notes,
+            long waitSeconds,
+            @Nullable String waitingFor) {}
+
+    /**
+     * Writes of these keys may be lost if they are stamped above {@code exactThrough}, and not above {@code lostUntil}.
+     *
+     * @param lostUntil 0 until it has been repaired
+     * @param historyFrom the keys cannot be read as of an earlier time; 0 if that has not changed
+     * @param node the one that builds it
+     */
+    public record RepairedSpan(
+            Key start,
+            Key end,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long exactThrough,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long lostUntil,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long historyFrom,
+            Source source,
+            int node) {
+
+        public Span span() {
+            return new Span(start, end);
+        }
+    }
+
+    public enum Source {
+        SURVIVOR,
+        BACKUP,
+        BOTH,
+        NONE;
+
+        public static Source of(boolean survivor, boolean backup) {
+            if (survivor) {
+                return backup ? BOTH : SURVIVOR;
+            }
+            return backup ? BACKUP : NONE;
+        }
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * A transaction that was unfinished, and of which only some writes may stand.
+     *
+     * @param timestamp 0 if it is not known to have committed
+     * @param keys some of its keys, the anchor first
+     */
+    public record CutTransaction(
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long timestamp, List<Key> keys) {}
+}

@@ -1,0 +1,180 @@
+package io.stillframe.backup.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.audit.SpanSet;
+import io.stillframe.meta.Cluster;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.RepairPort.Findings;
+import io.stillframe.range.RepairPort.Remnant;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What the remaining nodes' replicas show: which keys are served, which will be, and which never can be again. */
+final class Diagnosis {
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Comparator<Remnant> BY_LOG =
+            Comparator.comparingLong(Remnant::lastTerm).thenComparingLong(Remnant::lastIndex);
+
+    /** Of two replicas that overlap, the one that knows more comes first. No two are equal. */
+    private static final Comparator<Remnant> NEWEST_FIRST = Comparator.<Remnant>comparingLong(
+                    remnant -> remnant.range().generation())
+            .thenComparing(BY_LOG)
+            .thenComparingLong(Remnant::sealedAt)
+            .thenComparingInt(Remnant::node)
+            .reversed();
+
+    record ExamineReplicas(List<Span> spans, List<Long> rangeIds) implements Call<Findings> {}
+
+    final List<Findings> findings;
+    private final List<Integer> lost;
+    private final Map<Long, List<Remnant>> byRange;
+    private final Map<Integer, Set<Long>> buried = new HashMap<>();
+
+    Diagnosis(List<Findings> findings, List<Integer> lost) {
+        this.findings = findings;
+        this.lost = lost;
+        byRange = findings.stream()
+                .flatMap(node -> node.remnants().stream())
+                .sorted(NEWEST_FIRST)
+                .collect(Collectors.groupingBy(remnant -> remnant.range().id(), TreeMap::new, Collectors.toList()));
+        findings.forEach(node -> buried.put(node.node(), Set.copyOf(node.buried())));
+    }
+
+    /** Asks three times, so that only the replicas of keys without a leaseholder are listed. */
+    static CompletableFuture<Diagnosis> take(Cluster cluster, List<Integer> survivors, List<Integer> lost) {
+        Function<ExamineReplicas, CompletableFuture<Diagnosis>> askAll = call -> Futures.all(survivors.stream()
+                        .map(node -> cluster.call(node, call, TIMEOUT))
+                        .toList())
+                .thenApply(answers -> {
+                    if (!answers.stream().map(Findings::node).toList().equals(survivors)) {
+                        throw new StillframeException(
+                                ErrorCode.UNAVAILABLE, "a node has answered at another's address");
+                    }
+                    return new Diagnosis(answers, lost);
+                });
+        return askAll.apply(new ExamineReplicas(List.of(), List.of()))
+                .thenCompose(first -> askAll.apply(new ExamineReplicas(first.unserved(), List.of()))
+                        .thenCompose(second -> askAll.apply(
+                                new ExamineReplicas(first.unserved(), List.copyOf(second.byRange.keySet()))))
+                        .thenApply(third -> third.alsoServing(first)));
+    }
+
+    /** Nothing was asked about the keys that were served at first, so they must not pass for lost. */
+    private Diagnosis alsoServing(Diagnosis first) {
+        List<Findings> both = new ArrayList<>(findings);
+        first.findings.forEach(node -> both.addFirst(
+                new Findings(node.node(), node.served(), List.of(), List.of(), List.of(), false, false, 0, 0)));
+        return new Diagnosis(both, lost);
+    }
+
+    List<Span> unserved() {
+        SpanSet rest = new SpanSet(List.of(Span.ALL));
+        findings.forEach(node -> node.served().forEach(rest::remove));
+        return rest.spans();
+    }
+
+    /** The keys whose newest known range can elect no leader, or that no replica claims. Adjacent spans are joined. */
+    List<Span> dead() {
+        SpanSet rest = new SpanSet(unserved());
+        List<Span> dead = new ArrayList<>();
+        for (Remnant remnant : ofKeys()) {
+            boolean lives = lives(remnant);
+            if (!lives) {
+                dead.addAll(rest.within(remnant.range().span()));
+            }
+            if (!lives || fellowsOf(remnant).getFirst().equals(remnant)) {
+                rest.remove(remnant.range().span());
+            }
+        }
+        List<Span> joined = new ArrayList<>();
+        Stream.concat(dead.stream(), rest.spans().stream())
+                .sorted(Comparator.comparing(Span::start))
+                .forEach(span -> Span.append(joined, span));
+        return joined;
+    }
+
+    /** The replicas of keys without a leaseholder, newest first. */
+    List<Remnant> ofKeys() {
+        return byRange.values().stream()
+                .flatMap(List::stream)
+                .filter(remnant -> remnant.range().holdsKeys())
+                .sorted(NEWEST_FIRST)
+                .toList();
+    }
+
+    /** Newest first. */
+    List<Remnant> ofMetadata() {
+        return byRange.getOrDefault(RangeDescriptor.META_ID, List.of());
+    }
+
+    boolean hasMetadataLeader() {
+        return findings.stream().anyMatch(Findings::leadsMetadata);
+    }
+
+    /** The nodes that cannot copy some range, since only a lost node could have confirmed it. */
+    List<Integer> uncompared() {
+        return findings.stream()
+                .filter(Findings::uncompared)
+                .map(Findings::node)
+                .toList();
+    }
+
+    boolean hasLostMetadata() {
+        return ofMetadata().isEmpty() || !lives(ofMetadata().getFirst());
+    }
+
+    /** Whether the replica's range could elect a leader, or has yet to come to rest. */
+    boolean lives(Remnant remnant) {
+        return fellowsOf(remnant).stream().anyMatch(fellow -> fellow.busy() || couldWin(fellow));
+    }
+
+    private boolean couldWin(Remnant candidate) {
+        return candidate.mayLead()
+                && takesPart(candidate)
+                && 2
+                                * candidate.voters().stream()
+                                        .filter(voter -> wouldVote(voter, candidate))
+                                        .count()
+                        > candidate.voters().size();
+    }
+
+    /** A node that has missed the range's birth votes without a replica, but one that has left the range does not. */
+    private boolean wouldVote(int voter, Remnant candidate) {
+        return !lost.contains(voter)
+                && fellowsOf(candidate).stream()
+                        .filter(fellow -> fellow.node() == voter)
+                        .findFirst()
+                        .map(fellow -> takesPart(fellow) && BY_LOG.compare(fellow, candidate) <= 0)
+                        .orElseGet(() -> !buried.getOrDefault(voter, Set.of())
+                                .contains(candidate.range().id()));
+    }
+
+    /** A restarted replica asks the voters of its own log, or those of a newer descriptor that it hears of. */
+    private boolean takesPart(Remnant remnant) {
+        RangeDescriptor newest = fellowsOf(remnant).getFirst().range();
+        List<Integer> voters = newest.generation() > remnant.range().generation() ? newest.voters() : remnant.voters();
+        return remnant.admitted() || 2 * voters.stream().filter(lost::contains).count() < voters.size();
+    }
+
+    private List<Remnant> fellowsOf(Remnant remnant) {
+        return requireNonNull(byRange.get(remnant.range().id()));
+    }
+}

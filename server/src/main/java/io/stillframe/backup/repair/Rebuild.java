@@ -1,0 +1,81 @@
+package io.stillframe.backup.repair;
+
+import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.backup.api.RepairCalls.Source;
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.RepairPort.Founded;
+import io.stillframe.range.RepairPort.Trace;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row for the new ranges that one node makes at once.
+ *
+ * @param lost the nodes whose loss it repairs
+ * @param survivor the replica on that node that they are built on, if any
+ * @param outcome as planned, until it has an opening time
+ * @param traces of the transactions that reached into these ranges from healthy ones
+ */
+record Rebuild(
+        List<Integer> lost,
+        int node,
+        List<RangeDescriptor> ranges,
+        @Nullable RangeDescriptor survivor,
+        Supply supply,
+        Founded outcome,
+        List<Trace> traces) {
+
+    String key() {
+        return Term.rowKey(ranges.getFirst().id());
+    }
+
+    boolean isFinished() {
+        return outcome.openedAt() > 0;
+    }
+
+    List<Span> spans() {
+        return ranges.stream().map(RangeDescriptor::span).toList();
+    }
+
+    /** Whether its ranges would retire the replica that the other is to be built on. */
+    boolean mustFollow(Rebuild other) {
+        RangeDescriptor needed = other.survivor;
+        return needed != null && !key().equals(other.key()) && spans().stream().anyMatch(needed.span()::overlaps);
+    }
+
+    /** No job may read an earlier time. */
+    long historyFrom() {
+        return Math.max(outcome.historyFrom(), supply.chainsEndAt());
+    }
+
+    Rebuild with(Founded found) {
+        return new Rebuild(lost, node, ranges, survivor, supply, found, traces);
+    }
+
+    Rebuild with(Supply other) {
+        return new Rebuild(lost, node, ranges, survivor, other.after(supply), outcome, traces);
+    }
+
+    private Stream<RepairedSpan> lines() {
+        return spans().stream()
+                .map(span -> new RepairedSpan(
+                        span.start(),
+                        span.end(),
+                        outcome.exactThrough(),
+                        outcome.openedAt(),
+                        outcome.historyFrom(),
+                        Source.of(outcome.fromSurvivor(), outcome.fromBackup()),
+                        node));
+    }
+
+    static List<RepairedSpan> report(List<Rebuild> rows) {
+        return rows.stream()
+                .flatMap(Rebuild::lines)
+                .sorted(Comparator.comparing(RepairedSpan::start))
+                .toList();
+    }
+}

@@ -1,0 +1,203 @@
+package io.stillframe.backup.repair;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.RepairCalls.RepairReport;
+import io.stillframe.backup.jobs.Job;
+import io.stillframe.backup.jobs.RevivedRestores;
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.schedule.SchedulesInRepair;
+import io.stillframe.meta.Loss;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.RepairPort.Remnant;
+import io.stillframe.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The metadata leader's part: it plans a repair, and says how far that has come. It takes one step at a time. */
+final class RepairLeader {
+
+    /** Unless it is a dry run, the lost nodes are banned. {@code stopped} says that they can no longer answer either. */
+    record AdvanceRepair(RepairRanges request, Loss loss, boolean stopped) implements Call<RepairReport> {}
+
+    private final Term term;
+    private final SchedulesInRepair schedules;
+    private final Rebuilds rebuilds;
+    private CompletableFuture<?> lastStep = CompletableFuture.allOf();
+
+    /** The request whose sources the unfinished rows are known to have. */
+    private @Nullable RepairRanges supplied;
+
+    RepairLeader(Term term, SchedulesInRepair schedules) {
+        this.term = term;
+        this.schedules = schedules;
+        this.rebuilds = new Rebuilds(term, schedules);
+    }
+
+    CompletableFuture<RepairReport> advance(AdvanceRepair call) {
+        CompletableFuture<RepairReport> step =
+                lastStep.handle((_, _) -> call).thenCompose(_ -> step(call.request(), call.loss(), call.stopped()));
+        lastStep = step;
+        return step;
+    }
+
+    private CompletableFuture<RepairReport> step(RepairRanges request, Loss loss, boolean stopped) {
+        if (!request.dryRun()) {
+            rebuilds.giveUpOn(loss.lost());
+        }
+        if (!rebuilds.unfinished().isEmpty()) {
+            return (request.dryRun() ? CompletableFuture.allOf() : resupply(request))
+                    .thenApply(_ -> report(request, rebuilds.waitingFor()));
+        }
+        return Diagnosis.take(term.cluster(), loss.survivors(), loss.lost()).thenCompose(diagnosis -> {
+            List<Span> dead = diagnosis.dead();
+            if (dead.isEmpty()) {
+                return completedFuture(awaitService(request, diagnosis));
+            }
+
+            Optional<Remnant> restless = diagnosis.ofKeys().stream()
+                    .filter(remnant -> diagnosis.lives(remnant)
+                            && dead.stream().anyMatch(remnant.range().span()::overlaps))
+                    .findFirst();
+            if (restless.isPresent() && !request.dryRun()) {
+                return completedFuture(report(
+                        request,
+                        "node %d to catch up with range %d"
+                                .formatted(
+                                        restless.get().node(),
+                                        restless.get().range().id())));
+            }
+            RepairPlanner planner = new RepairPlanner(
+                    diagnosis,
+                    dead.stream()
+                            .flatMap(span -> term.leader().routes(span).stream())
+                            .map(Route::range)
+                            .toList());
+            return stopped
+                    ? begin(request, loss, planner, dead)
+                    : preview(request.withDryRun(true), loss, planner, dead);
+        });
+    }
+
+    private CompletableFuture<RepairReport> preview(
+            RepairRanges request, Loss loss, RepairPlanner planner, List<Span> dead) {
+        return supply(request).thenApply(supply -> {
+            if (!revivedBeside(supply).areAnyIn(dead)) {
+                schedules.jobs().requireNoRestoreOf(dead);
+            }
+            planner.requireSources(supply);
+            List<Rebuild> rows = planner.preview(loss, supply);
+            List<String> notes = new ArrayList<>(supply.notes());
+            rows.stream()
+                    .flatMap(row -> schedules.jobs().spoiltBy(row.outcome().exactThrough(), row.historyFrom()).stream())
+                    .map(Job::id)
+                    .distinct()
+                    .forEach(job ->
+                            notes.add("Job " + job + " reads a state that cannot be brought back, and will fail."));
+            return new RepairReport(request.lost(), Rebuild.report(rows), List.of(), notes, 0, "the repair to begin");
+        });
+    }
+
+    private CompletableFuture<RepairReport> begin(
+            RepairRanges request, Loss loss, RepairPlanner planner, List<Span> dead) {
+        schedules.setPlanning(true);
+        return Futures.attempt(() -> supply(request))
+                .thenCompose(supply -> {
+                    planner.requireSources(supply);
+                    revivedBeside(supply).endIn(dead, term.time());
+                    schedules.jobs().requireNoRestoreOf(dead);
+                    return takeIds(planner.rangeCount())
+                            .thenApply(ids -> planner.plan(ids, loss, supply, request.lost()));
+                })
+                .thenApply(rows -> {
+                    schedules.jobs().restartUndoingIn(dead);
+                    rebuilds.save(rows);
+                    supplied = request;
+                    return report(request, rebuilds.waitingFor());
+                })
+                .whenComplete((_, _) -> schedules.setPlanning(false));
+    }
+
+    private RevivedRestores revivedBeside(Supply supply) {
+        return new RevivedRestores(schedules.jobs().coordinator(), supply.restores(), supply.through());
+    }
+
+    private CompletableFuture<List<Long>> takeIds(int count) {
+        return Futures.all(Stream.generate(() ->
+                        term.cluster().callLeader(new Internal.TakeRangeId()).thenApply(Internal.RangeId::id))
+                .limit(count)
+                .toList());
+    }
+
+    /** An operator whose first choice of sources has failed repeats the command with another. */
+    private CompletableFuture<Void> resupply(RepairRanges request) {
+        if (request.equals(supplied)) {
+            Optional<String> refusal = rebuilds.refusal();
+            supplied = refusal.isPresent() ? null : supplied;
+            return refusal.isPresent()
+                    ? Futures.failed(ErrorCode.ERR, "the repair cannot go on: " + refusal.get())
+                    : CompletableFuture.allOf();
+        }
+        return supply(request).thenAccept(supply -> {
+            rebuilds.save(
+                    rebuilds.unfinished().stream().map(row -> row.with(supply)).toList());
+            supplied = request;
+        });
+    }
+
+    private CompletableFuture<Supply> supply(RepairRanges request) {
+        String clusterId = term.cluster().clusterId();
+        return Supply.find(
+                term.archives(),
+                clusterId,
+                request,
+                schedules.collections(),
+                term.leader().gcThreshold(),
+                term.time());
+    }
+
+    /** Dead replicas that are left would keep the new ranges from being copied to their nodes. */
+    private RepairReport awaitService(RepairRanges request, Diagnosis diagnosis) {
+        List<Span> unserved = diagnosis.unserved();
+        if (unserved.isEmpty()) {
+            return report(request, null);
+        }
+        List<RangeDescriptor> made =
+                rebuilds.all().stream().flatMap(row -> row.ranges().stream()).toList();
+        for (Remnant remnant : diagnosis.ofKeys()) {
+            RangeDescriptor old = remnant.range();
+            if (!request.dryRun()
+                    && !diagnosis.lives(remnant)
+                    && made.stream()
+                            .anyMatch(range -> range.generation() > old.generation()
+                                    && range.span().overlaps(old.span()))) {
+                term.cluster().call(remnant.node(), new RepairDesk.RetireReplica(old), RepairDesk.CALL_TIMEOUT);
+            }
+        }
+        return report(request, "the ranges to be copied and to serve");
+    }
+
+    private RepairReport report(RepairRanges request, @Nullable String waitingFor) {
+        List<Rebuild> rows = rebuilds.all().stream()
+                .filter(row -> !Collections.disjoint(row.lost(), request.lost()))
+                .toList();
+        return new RepairReport(
+                request.lost(),
+                Rebuild.report(rows),
+                waitingFor == null ? CutTransactions.in(rows) : List.of(),
+                List.of(),
+                0,
+                waitingFor);
+    }
+}

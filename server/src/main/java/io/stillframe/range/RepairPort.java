@@ -1,0 +1,152 @@
+package io.stillframe.range;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.TryId;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What {@code range repair} needs of one node's replicas. Any thread may call these methods, and none blocks. */
+public interface RepairPort {
+
+    /**
+     * A replica whose range may have no majority.
+     *
+     * @param voters by the newest entry of its log
+     * @param mayLead whether it has data that is not known to differ from the other replicas'
+     * @param sound whether it can also read all of that
+     * @param busy whether it leads, or has yet to apply committed entries
+     * @param admitted whether it takes part. After a restart, that needs the word of a majority
+     * @param sealedAt it has every version up to this timestamp
+     */
+    record Remnant(
+            int node,
+            RangeDescriptor range,
+            List<Integer> voters,
+            boolean mayLead,
+            boolean sound,
+            boolean busy,
+            boolean admitted,
+            long lastTerm,
+            long lastIndex,
+            long sealedAt) {}
+
+    /**
+     * What one range knows of an unfinished transaction.
+     *
+     * @param commit its timestamp, or 0 unless this is a decision
+     * @param spans the held keys, or a decision's parts
+     */
+    record Trace(Kind kind, TryId id, Key anchor, long commit, List<Span> spans) {
+
+        public enum Kind {
+            HOLD,
+            DECISION,
+            /** A hold that a repair dropped, or a decision that it applied although it may not have been committed. */
+            DOUBTFUL
+        }
+    }
+
+    /**
+     * One node's answer to {@link #examine}.
+     *
+     * @param served the spans whose leases it holds
+     * @param remnants its replicas in the spans that were asked about, and that of the metadata group
+     * @param buried those of the ranges that were asked about which have left it
+     * @param traces of the transactions, in the ranges that it serves, that reach into those spans
+     * @param uncompared whether it cannot copy some range, since no other replica can confirm it
+     */
+    record Findings(
+            int node,
+            List<Span> served,
+            List<Remnant> remnants,
+            List<Long> buried,
+            List<Trace> traces,
+            boolean leadsMetadata,
+            boolean uncompared,
+            long highestRangeId,
+            long highestJobId) {}
+
+    /** A period in which some keys cannot be read. It includes {@code since}, but not {@code until}. */
+    record Closed(Span span, long since, long until) {}
+
+    /** A restore that has been given up, and must find its keys closed. */
+    record Undoing(long job, Span span) {}
+
+    /**
+     * What the versions that were added to a site amount to.
+     *
+     * @param historyFrom no earlier state is known; 0 if the site's own rows reach back
+     * @param through the backups' newest time, or 0 without any
+     */
+    record Saved(long historyFrom, long through, List<Closed> closed) {
+
+        public static final Saved NOTHING = new Saved(0, 0, List.of());
+    }
+
+    /**
+     * How new ranges began.
+     *
+     * @param exactThrough no write up to this timestamp is missing
+     * @param openedAt every later write is stamped above this
+     */
+    record Founded(
+            long historyFrom,
+            long exactThrough,
+            long openedAt,
+            boolean fromSurvivor,
+            boolean fromBackup,
+            List<Trace> traces) {}
+
+    /** New ranges in the making, which serve nothing. Make one call at a time, and end with one of the last two. */
+    interface Site {
+
+        /** It has every version up to this timestamp. That is 0 unless it stands on a replica's rows. */
+        long sealedAt();
+
+        /**
+         * Takes the next versions of a backup. Backups come oldest first.
+         *
+         * @param reached the time of the backup before this one, or 0
+         */
+        CompletableFuture<Void> add(List<Version> versions, long reached);
+
+        /** Completes once the ranges exist, on this node's disk. */
+        CompletableFuture<Founded> found(Saved saved, List<Undoing> restores);
+
+        void abandon();
+    }
+
+    CompletableFuture<Findings> examine(List<Span> spans, List<Long> rangeIds);
+
+    /** Present if a site whose first range has this id was ever founded here. */
+    CompletableFuture<Optional<Founded>> founded(long rangeId);
+
+    /** A site on a replica's rows, or none unless that is here, is sound and has all keys of the ranges. */
+    CompletableFuture<Optional<Site>> buildOn(long rangeId, List<RangeDescriptor> ranges);
+
+    /** An empty site. The replicas in its way are deleted. */
+    CompletableFuture<Site> buildAnew(List<RangeDescriptor> ranges);
+
+    /** Deletes the replica, if it still has this descriptor. */
+    void retire(RangeDescriptor range);
+
+    /**
+     * Makes this node the metadata group's only voter, on its own rows and log if it has any.
+     *
+     * @param formerGeneration that of its replica, or 0 for none. With any other, nothing happens
+     * @param epoch the new term and index, above all that the group has had
+     * @param amend is given the rows, but for the directory's, and returns those to set
+     */
+    CompletableFuture<Void> refoundMeta(
+            RangeDescriptor group,
+            long formerGeneration,
+            long epoch,
+            Function<SortedMap<String, byte[]>, Map<String, byte[]>> amend);
+}

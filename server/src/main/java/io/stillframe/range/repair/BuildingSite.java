@@ -1,0 +1,254 @@
+package io.stillframe.range.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.RepairPort;
+import io.stillframe.range.RepairPort.Closed;
+import io.stillframe.range.RepairPort.Founded;
+import io.stillframe.range.RepairPort.Saved;
+import io.stillframe.range.RepairPort.Trace;
+import io.stillframe.range.RepairPort.Undoing;
+import io.stillframe.range.hold.Decision;
+import io.stillframe.range.hold.Holds;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.state.Heirs;
+import io.stillframe.range.state.LogPosition;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.Remains;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** New ranges in the making: a survivor's rows or none, then what backups add to those, then the survivor's log. */
+final class BuildingSite implements RepairPort.Site {
+
+    private record Survivor(Replica replica, Remains remains) {}
+
+    private final Workshop shop;
+    private final List<RangeDescriptor> ranges;
+    private final @Nullable Survivor survivor;
+
+    /** The versions of the log's tail that no backup has shown yet, and those that one has. None is in the store. */
+    private final SequencedSet<Version> unmatched = new LinkedHashSet<>();
+
+    private final SequencedSet<Version> matched = new LinkedHashSet<>();
+
+    /** Whether an earlier attempt has added versions to the survivor's rows. */
+    private final boolean resumed;
+
+    /** Whether the store has versions that the survivor's log does not explain. */
+    private boolean overtaken;
+
+    private long newestAdded;
+
+    private BuildingSite(Workshop shop, List<RangeDescriptor> ranges, @Nullable Survivor survivor, boolean resumed) {
+        this.shop = shop;
+        this.ranges = ranges;
+        this.survivor = survivor;
+        this.resumed = resumed;
+        this.overtaken = resumed;
+        if (survivor != null) {
+            survivor.remains().tailVersions().stream()
+                    .filter(version -> holds(version.key()))
+                    .forEach(unmatched::add);
+        }
+    }
+
+    static BuildingSite empty(Workshop shop, List<RangeDescriptor> ranges) {
+        return new BuildingSite(shop, ranges, null, false);
+    }
+
+    static CompletableFuture<RepairPort.Site> on(Workshop shop, Replica source, List<RangeDescriptor> ranges) {
+        return shop.systemRow(markOf(source.id))
+                .thenCompose(mark -> shop.read(() -> new Remains(shop.store(), source.id))
+                        .thenCompose(remains -> (mark.isPresent()
+                                        ? CompletableFuture.allOf()
+                                        : shop.replay(source, remains, source.appliedIndex()))
+                                .thenApply(_ -> new BuildingSite(
+                                        shop, ranges, new Survivor(source, remains), mark.isPresent()))));
+    }
+
+    /** The system row that says how a site's first range began. */
+    static Key recordOf(long rangeId) {
+        return Key.of("repaired/" + rangeId);
+    }
+
+    /** The system row that is there while an old replica's rows are ahead of its state. */
+    private static Key markOf(long rangeId) {
+        return Key.of("overtaken/" + rangeId);
+    }
+
+    @Override
+    public long sealedAt() {
+        return survivor == null ? 0 : survivor.remains().sealedAt();
+    }
+
+    @Override
+    public CompletableFuture<Void> add(List<Version> versions, long reached) {
+        return shop.read(() -> toStore(versions, reached)).thenCompose(news -> {
+            List<Version> mark =
+                    survivor == null ? List.of() : List.of(new Version(markOf(survivor.replica().id), 0, new byte[0]));
+            return news.isEmpty() ? CompletableFuture.allOf() : shop.write(stored -> stored.add(news, mark));
+        });
+    }
+
+    private List<Version> toStore(List<Version> versions, long reached) {
+        long storedUpTo = resumed
+                ? Long.MAX_VALUE
+                : Math.max(reached, survivor == null ? 0 : survivor.remains().appliedAt());
+        List<Version> news = new ArrayList<>();
+        for (Version version : versions) {
+            if ((survivor != null && !survivor.remains().lacks(version)) || matched.contains(version)) {
+                continue;
+            }
+            newestAdded = Math.max(newestAdded, version.timestamp());
+            if (!overtaken && unmatched.remove(version)) {
+                matched.add(version);
+                continue;
+            }
+            if (!overtaken) {
+                overtaken = true;
+                news.addAll(matched);
+            }
+            if (version.timestamp() > storedUpTo
+                    || version.timestamp() > shop.store().latest(version.key()).timestamp()) {
+                news.add(version);
+            }
+        }
+        return news;
+    }
+
+    @Override
+    public CompletableFuture<Founded> found(Saved saved, List<Undoing> restores) {
+        return shop.onLoop(() -> {
+            boolean withTail =
+                    !overtaken && unmatched.stream().allMatch(version -> version.timestamp() > saved.through());
+            long retriesNanos = withTail
+                    ? 0
+                    : newestAdded + Limits.RETRY_WINDOW_NANOS - shop.clock().now();
+            return Futures.delay(
+                            shop.node().loop(),
+                            Duration.ofNanos(Math.clamp(retriesNanos, 0, Limits.RETRY_WINDOW_NANOS)))
+                    .thenCompose(_ -> shop.read(() -> lastVersions(withTail)))
+                    .thenCompose(versions -> open(saved, restores, withTail, versions));
+        });
+    }
+
+    /** Whether the rows will have versions of which the survivor's holds know nothing. */
+    private boolean outdatesHolds(boolean withTail) {
+        return overtaken || (!withTail && !matched.isEmpty());
+    }
+
+    /** What goes into the store with the new ranges. */
+    private List<Version> lastVersions(boolean withTail) {
+        List<Version> versions = new ArrayList<>(overtaken ? List.of() : matched);
+        if (withTail) {
+            versions.addAll(unmatched);
+        } else if (survivor != null && outdatesHolds(withTail)) {
+            Map<Key, Version> newest = new HashMap<>();
+            versions.forEach(version -> newest.put(version.key(), version));
+            versions.addAll(survivor.remains()
+                    .state(false)
+                    .peekAtHolds()
+                    .queuedVersions(key -> newest.computeIfAbsent(key, shop.store()::latest)));
+        }
+        return versions;
+    }
+
+    private CompletableFuture<Founded> open(
+            Saved saved, List<Undoing> restores, boolean withTail, List<Version> versions) {
+        if (!shop.clock().mayStampWrites()) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE, "node " + shop.node().id() + " does not know cluster time yet");
+        }
+        long logged = survivor == null ? 0 : survivor.replica().log.lastTimestamp();
+        long openedAt = Math.max(shop.clock().stamp(), Math.max(logged, saved.through()));
+        long historyFrom = survivor == null && saved.through() == 0 ? openedAt : saved.historyFrom();
+        List<Closed> closed = new ArrayList<>(saved.closed());
+        if (historyFrom > 0) {
+            closed.add(new Closed(Span.ALL, 0, historyFrom));
+        }
+        RangeState former = survivor == null ? null : survivor.remains().state(withTail);
+        List<Trace> traces = new ArrayList<>();
+        if (survivor != null && withTail) {
+            Traces.ofStraddling(survivor.remains().tailVersions(), saved.through(), this::holds)
+                    .forEach(traces::add);
+        }
+        Holds holds = former == null
+                ? new Holds()
+                : inherit(former.peekAtHolds(), outdatesHolds(withTail), saved.through(), traces);
+        List<RangeState> heirs = ranges.stream()
+                .map(range -> Heirs.of(range, LogPosition.first(openedAt), former, holds, closed, restores))
+                .toList();
+        Founded founded = new Founded(
+                historyFrom,
+                Math.max(sealedAt(), saved.through()),
+                openedAt,
+                survivor != null,
+                saved.through() > sealedAt(),
+                traces);
+        List<Version> rows =
+                new ArrayList<>(List.of(new Version(recordOf(ranges.getFirst().id()), 0, Json.toBytes(founded))));
+        if (survivor != null) {
+            rows.add(Version.absent(markOf(survivor.replica().id)));
+        }
+
+        return shop.succeed(survivor == null ? null : survivor.replica(), heirs, versions, rows)
+                .thenApply(_ -> founded);
+    }
+
+    /**
+     * A transaction up to the backups' time is whole in them, so its decision has nothing left to do. A hold goes if the
+     * rows have overtaken it, since its version may be among them.
+     */
+    private Holds inherit(Holds former, boolean outdated, long savedThrough, List<Trace> traces) {
+        long appliedAt = requireNonNull(survivor).remains().appliedAt();
+        List<Decision> decisions = List.copyOf(former.decisions());
+        Holds kept = outdated ? new Holds() : former;
+        Traces.ofHolds(
+                        outdated ? Trace.Kind.DOUBTFUL : Trace.Kind.HOLD,
+                        former.all().stream().filter(hold -> holds(hold.key)))
+                .forEach(traces::add);
+        for (Decision decision : decisions) {
+            kept.forget(decision.id());
+            if (decision.commit() > savedThrough && holds(decision.anchor())) {
+                kept.keep(decision);
+                traces.add(
+                        Traces.of(decision.commit() > appliedAt ? Trace.Kind.DOUBTFUL : Trace.Kind.DECISION, decision));
+            }
+        }
+        return kept;
+    }
+
+    private boolean holds(Key key) {
+        return ranges.stream().anyMatch(range -> range.span().contains(key));
+    }
+
+    @Override
+    public void abandon() {
+        shop.node().loop().execute(() -> {
+            if (survivor != null) {
+                survivor.replica().letGo();
+            }
+            ranges.stream()
+                    .flatMap(range -> Stream.ofNullable(shop.replicas().get(range.id())))
+                    .forEach(Replica::letGo);
+        });
+    }
+}

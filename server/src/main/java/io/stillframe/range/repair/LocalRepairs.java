@@ -1,0 +1,217 @@
+package io.stillframe.range.repair;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.range.MetaLease;
+import io.stillframe.range.RepairPort;
+import io.stillframe.range.hold.Holds;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.state.Heirs;
+import io.stillframe.range.state.LogPosition;
+import io.stillframe.range.state.MetaRows;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.Remains;
+import io.stillframe.range.state.Tombstone;
+import io.stillframe.range.state.Trust;
+import io.stillframe.runtime.Futures;
+import io.stillframe.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** {@link RepairPort} on this node's replicas. */
+public final class LocalRepairs implements RepairPort {
+
+    private final Workshop shop;
+    private final ReplicaTable replicas;
+    private boolean refounded;
+
+    public LocalRepairs(Workshop shop) {
+        this.shop = shop;
+        this.replicas = shop.replicas();
+    }
+
+    @Override
+    public CompletableFuture<Findings> examine(List<Span> spans, List<Long> rangeIds) {
+        return shop.onLoop(() -> {
+            List<Span> served = new ArrayList<>();
+            List<RangeState> serving = new ArrayList<>();
+            for (Replica replica : replicas.inKeyOrder()) {
+                if (replica.view().holdsLease()) {
+                    Span.append(served, replica.view().served());
+                    serving.add(replica.state());
+                }
+            }
+            List<Remnant> remnants = replicas.all().stream()
+                    .filter(replica -> !replica.descriptor().holdsKeys()
+                            || spans.stream().anyMatch(replica.shape().span()::overlaps))
+                    .map(this::describe)
+                    .toList();
+            long highestRange = replicas.all().stream()
+                    .mapToLong(replica -> replica.id)
+                    .reduce(shop.writer().highestBuriedId(), Math::max);
+            long highestJob = replicas.all().stream()
+                    .mapToLong(replica -> Heirs.highestJobIn(replica.shape()))
+                    .reduce(0, Math::max);
+            Replica group = replicas.get(RangeDescriptor.META_ID);
+            boolean leadsMetadata = group != null && group.view().holdsLease();
+            return shop.askWriter(stored -> new Findings(
+                    shop.node().id(),
+                    served,
+                    remnants,
+                    rangeIds.stream()
+                            .filter(id -> stored.tombstone(id).exists())
+                            .toList(),
+                    serving.stream()
+                            .flatMap(state -> Traces.reachingInto(spans, state.peekAtHolds()).stream())
+                            .toList(),
+                    leadsMetadata,
+                    !shop.damage().needs().uncompared().isEmpty(),
+                    highestRange,
+                    highestJob));
+        });
+    }
+
+    private Remnant describe(Replica replica) {
+        long last = replica.log.lastIndex();
+        return new Remnant(
+                shop.node().id(),
+                replica.descriptor(),
+                replica.raft.members().voters(),
+                replica.hasData() && replica.trust() != Trust.DIFFERS,
+                isSound(replica),
+                replica.raft.leadership() != null || !replica.isQuiet(),
+                replica.probation.isOver(),
+                replica.log.termAt(last),
+                last,
+                replica.view().sealedAt());
+    }
+
+    private static boolean isSound(Replica replica) {
+        return replica.hasData() && !replica.isDamaged();
+    }
+
+    @Override
+    public CompletableFuture<Optional<Founded>> founded(long rangeId) {
+        return shop.systemRow(BuildingSite.recordOf(rangeId))
+                .thenApply(row -> row.map(json -> Json.fromBytes(json, Founded.class)));
+    }
+
+    @Override
+    public CompletableFuture<Optional<Site>> buildOn(long rangeId, List<RangeDescriptor> ranges) {
+        return shop.onLoop(() -> {
+            Replica source = replicas.get(rangeId);
+            if (source == null
+                    || !isSound(source)
+                    || !ranges.stream().allMatch(range -> source.shape().span().contains(range.span()))) {
+                return completedFuture(Optional.empty());
+            }
+            return holding(source, () -> BuildingSite.on(shop, source, ranges)).thenApply(Optional::of);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Site> buildAnew(List<RangeDescriptor> ranges) {
+        return shop.onLoop(() -> {
+            List<Replica> inTheWay = ranges.stream()
+                    .flatMap(range -> replicas.overlapping(range).stream())
+                    .distinct()
+                    .toList();
+            inTheWay.forEach(shop::requireQuiet);
+            inTheWay.forEach(this::delete);
+            ranges.forEach(range -> shop.lifecycle().hollow(range).hold());
+            return shop.write(_ -> {}).thenApply(_ -> BuildingSite.empty(shop, ranges));
+        });
+    }
+
+    @Override
+    public void retire(RangeDescriptor range) {
+        shop.node().loop().execute(() -> {
+            Replica replica = replicas.get(range.id());
+            if (replica != null && replica.descriptor().equals(range) && replica.isQuiet()) {
+                delete(replica);
+            }
+        });
+    }
+
+    /** A replica that missed a split may belong to a range that lives on, so a later generation may come back. */
+    private void delete(Replica replica) {
+        shop.lifecycle().destroy(replica, Tombstone.at(replica.shape().generation()));
+    }
+
+    @Override
+    public CompletableFuture<Void> refoundMeta(
+            RangeDescriptor group,
+            long formerGeneration,
+            long epoch,
+            Function<SortedMap<String, byte[]>, Map<String, byte[]>> amend) {
+        return shop.onLoop(() -> {
+            Replica found = replicas.get(group.id());
+            if ((found == null ? 0 : found.shape().generation()) != formerGeneration) {
+                return CompletableFuture.allOf();
+            }
+            // A hollow replica may hold a part of a copy.
+            Replica former = found != null && (found.hasData() || found.isHeld())
+                    ? found
+                    : shop.lifecycle().hollow(group);
+            LogPosition position = new LogPosition(
+                    epoch,
+                    epoch,
+                    Math.max(former.log.lastTimestamp(), shop.clock().now()));
+            RangeState heir = Heirs.of(group, position, null, new Holds(), List.of(), List.of());
+            return holding(
+                    former,
+                    () -> loggedRows(former)
+                            .thenCompose(tail -> shop.read(() -> amended(tail, amend)))
+                            .thenCompose(rows -> shop.succeed(former, List.of(heir), List.of(), rows))
+                            .thenRun(() -> refounded = true));
+        });
+    }
+
+    /** Whether this node has become the metadata group's only voter since the last call. For the range loop. */
+    public boolean takeRefounded() {
+        boolean was = refounded;
+        refounded = false;
+        return was;
+    }
+
+    private CompletableFuture<List<Version>> loggedRows(Replica group) {
+        return !group.hasData()
+                ? shop.askWriter(_ -> List.<Version>of())
+                : shop.read(() -> new Remains(shop.store(), group.id))
+                        .thenCompose(remains -> shop.replay(group, remains, group.appliedIndex())
+                                .thenApply(_ -> remains.tailVersions()));
+    }
+
+    private List<Version> amended(List<Version> tail, Function<SortedMap<String, byte[]>, Map<String, byte[]>> amend) {
+        try (Store.Snapshot snapshot = shop.store().snapshot()) {
+            SortedMap<String, byte[]> rows = MetaRows.readAllBut(MetaLease.DIRECTORY, snapshot);
+            MetaRows.write(tail, rows);
+            return Stream.concat(tail.stream(), MetaRows.toVersions(new TreeMap<>(amend.apply(rows))).stream())
+                    .toList();
+        }
+    }
+
+    /** The replica stays held unless the work fails. */
+    private <T> CompletableFuture<T> holding(Replica replica, Supplier<CompletableFuture<T>> work) {
+        shop.requireQuiet(replica);
+        replica.hold();
+        return Futures.attempt(work).whenComplete((_, failure) -> {
+            if (failure != null) {
+                replica.letGo();
+            }
+        });
+    }
+}

@@ -1,0 +1,128 @@
+package io.stillframe.range.repair;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.raft.Entry;
+import io.stillframe.range.DamageWatch;
+import io.stillframe.range.apply.Flusher;
+import io.stillframe.range.apply.StoreWriter;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.reshape.Lifecycle;
+import io.stillframe.range.state.RangeState;
+import io.stillframe.range.state.RangeStore;
+import io.stillframe.range.state.Remains;
+import io.stillframe.runtime.Futures;
+import io.stillframe.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a node with which new ranges are built. Futures complete on the range loop. */
+public record Workshop(
+        LocalNode node,
+        ReplicaTable replicas,
+        Store store,
+        StoreWriter writer,
+        Executor background,
+        DamageWatch damage,
+        Flusher flusher,
+        Lifecycle lifecycle,
+        ClusterClock clock) {
+
+    private static final int REPLAY_BYTES = 1 << 20;
+
+    <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> action) {
+        return CompletableFuture.supplyAsync(action, node.loop()).thenCompose(Function.identity());
+    }
+
+    <T> CompletableFuture<T> read(Supplier<T> reading) {
+        return Futures.on(node.loop(), CompletableFuture.supplyAsync(() -> damage.read(reading), background));
+    }
+
+    <T> CompletableFuture<T> askWriter(Function<RangeStore, T> question) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        writer.call(question, answer::complete);
+        return answer;
+    }
+
+    CompletableFuture<Void> write(Consumer<RangeStore> work) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        writer.run(work, () -> done.complete(null));
+        return done;
+    }
+
+    CompletableFuture<Optional<byte[]>> systemRow(Key key) {
+        return read(() -> {
+            List<byte[]> found = new ArrayList<>();
+            try (Store.Snapshot snapshot = store.snapshot()) {
+                snapshot.forEachSystem(new Span(key, key.next()), (_, row) -> found.add(row));
+            }
+            return found.stream().findFirst();
+        });
+    }
+
+    void requireQuiet(Replica replica) {
+        if (!replica.isQuiet() || replica.isApplying() || replica.raft.leadership() != null) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE,
+                    "the replica of range %d on node %d is busy".formatted(replica.id, node.id()));
+        }
+    }
+
+    /** Replays what a held replica has logged after the index. */
+    CompletableFuture<Void> replay(Replica replica, Remains remains, long after) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        replay(replica, remains, after, done);
+        return done;
+    }
+
+    private void replay(Replica replica, Remains remains, long after, CompletableFuture<Void> done) {
+        if (after >= replica.log.lastIndex()) {
+            done.complete(null);
+            return;
+        }
+        List<Entry> entries = replica.log.entries(
+                after + 1, replica.log.lastIndex(), REPLAY_BYTES, () -> replay(replica, remains, after, done));
+        if (!entries.isEmpty()) {
+            read(() -> remains.replay(entries)).whenComplete((goesOn, failure) -> {
+                if (failure != null) {
+                    done.completeExceptionally(failure);
+                } else {
+                    replay(replica, remains, goesOn ? entries.getLast().index() : Long.MAX_VALUE, done);
+                }
+            });
+        }
+    }
+
+    /**
+     * Puts the heirs in the place of a held replica, or of their own held and hollow ones, in one batch.
+     *
+     * @param rows system rows to set or delete in that batch
+     */
+    CompletableFuture<Void> succeed(
+            @Nullable Replica former, List<RangeState> heirs, List<Version> versions, List<Version> rows) {
+        List<Replica> hollow = lifecycle.succeed(former, heirs, versions, rows);
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        writer.run(
+                _ -> {},
+                () -> flusher.whenFlushed(() -> {
+                    for (int i = 0; i < heirs.size(); i++) {
+                        lifecycle.install(hollow.get(i), heirs.get(i));
+                    }
+                    done.complete(null);
+                }));
+        return done;
+    }
+}

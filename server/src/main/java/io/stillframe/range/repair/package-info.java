@@ -1,0 +1,18 @@
+/**
+ * One node's part in making new ranges over spans whose majority is lost. The range loop owns all state here.
+ *
+ * <ul>
+ *   <li>A survivor's rows pass to the new ranges in one batch, which also buries the old range and stores how they
+ *       began. Until then the old replica is whole, and afterwards a repeated order finds that record.
+ *   <li>A backup outranks the uncommitted tail of a log. The tail counts only if the two agree on every version up to
+ *       the backup's time.
+ *   <li>A new range serves nothing, and is copied nowhere, until it is on disk.
+ *   <li>A write whose version comes without its receipt can no longer be retried when the range opens.
+ * </ul>
+ *
+ * <p>The caller sees to it that only one node builds each span. See {@code journal/range-repair.md}.
+ */
+@NullMarked
+package io.stillframe.range.repair;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,83 @@
+package io.stillframe.range.state;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.RepairPort;
+import io.stillframe.range.hold.Holds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The first states of the ranges that a repair makes. */
+public final class Heirs {
+
+    private Heirs() {}
+
+    /**
+     * It counts as confirmed, since no replica is left that could confirm it.
+     *
+     * @param former gives it receipts and lifted fences
+     */
+    public static RangeState of(
+            RangeDescriptor range,
+            LogPosition position,
+            @Nullable RangeState former,
+            Holds holds,
+            List<RepairPort.Closed> closed,
+            List<RepairPort.Undoing> restores) {
+        long now = position.timestamp();
+        Fences fences = fencesOf(former == null ? Fences.NONE : former.shape.fences(), closed, restores, now);
+        RangeState heir = new RangeState(
+                RangeShape.of(range).with(fences.within(range.span())),
+                position,
+                former == null ? new Sessions() : former.sessions(now).half(range.span(), now));
+        heir.form = LogForm.TAGGED;
+        heir.holds = Holds.within(range.span(), List.of(holds));
+        heir.confirm();
+        return heir;
+    }
+
+    /** A fence that still stands is lifted, since its job may have done so in entries that are lost. */
+    private static Fences fencesOf(
+            Fences former, List<RepairPort.Closed> closed, List<RepairPort.Undoing> restores, long now) {
+        List<Fences.Fence> all = new ArrayList<>();
+        for (Fences.Fence fence : former.all()) {
+            boolean stays = !fence.stands()
+                    || restores.stream().anyMatch(restore -> FenceToken.isSameJob(restore.job(), fence.job()));
+            all.add(stays ? fence : new Fences.Fence(fence.job(), fence.span(), fence.since(), now));
+        }
+        closed.forEach(
+                period -> all.add(new Fences.Fence(FenceToken.GATE, period.span(), period.since(), period.until())));
+        all.add(new Fences.Fence(FenceToken.GATE, Span.ALL, now, now));
+        Fences fences = new Fences(all);
+        for (RepairPort.Undoing restore : restores) {
+            fences = Objects.requireNonNullElse(
+                    fences.raise(FenceToken.ofUndoing(restore.job()), restore.span(), now), fences);
+        }
+        return fences;
+    }
+
+    /** The highest id of a job that has ever fenced the range, or 0. */
+    public static long highestJobIn(RangeShape shape) {
+        return shape.fences().all().stream()
+                .filter(fence -> fence.job() != FenceToken.GATE)
+                .mapToLong(fence -> FenceToken.jobOf(fence.job()))
+                .max()
+                .orElse(0);
+    }
+
+    /** When the key's range was last repaired, or 0. An empty period among its fences notes that, through splits and merges. */
+    public static long repairedAt(RangeShape shape, Key key) {
+        long latest = 0;
+        for (Fences.Fence fence : shape.fences().all()) {
+            if (fence.job() == FenceToken.GATE
+                    && fence.since() == fence.until()
+                    && fence.span().contains(key)) {
+                latest = Math.max(latest, fence.until());
+            }
+        }
+        return latest;
+    }
+}

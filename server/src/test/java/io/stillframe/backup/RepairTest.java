@@ -1,0 +1,378 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.RoundId;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.RepairCalls.RepairReport;
+import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.backup.api.RepairCalls.Source;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.NodeStatus;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The simulator's {@code repair} scenario has the races. These are the operator's choices, and what they lead to. */
+class RepairTest {
+
+    private static final int KEYS = 120;
+    private static final String URI = TestCluster.URI;
+
+    private final Simulator simulator = new Simulator(Long.getLong("sim.seed", 1));
+    private final MemoryDestination destination = new MemoryDestination();
+    private final Archive archive = new Archive(destination.withoutFaults(), null);
+    private TestCluster cluster;
+    private List<Integer> lost;
+
+    @Test
+    void twoOfThreeNodesNeedTheOperatorsWordAndThenLoseNothing() {
+        form(3);
+        List<Version> before = cluster.contents();
+        destroy(1, 2);
+        pass(3);
+
+        assertThatThrownBy(cluster::status).hasMessageContaining("range repair");
+        assertThatThrownBy(() -> repair(new RepairRanges(lost, null, null, false, false, false, false)))
+                .hasMessageContaining("--destroyed");
+        RepairReport report = repair(usual());
+
+        assertThat(report.spans()).hasSize(6).allMatch(span -> span.source() == Source.SURVIVOR);
+        assertThat(cluster.contents()).isEqualTo(before);
+        assertThat(repair(usual())).isEqualTo(report);
+        node(3).cutPower();
+        node(3).start();
+        pass(10);
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void badRequestsAndADryRunChangeNothing() {
+        form(7);
+        lost = List.of(7);
+        assertThatThrownBy(() -> repair(usual())).hasMessageContaining("node 7 is running");
+        lost = List.of(9);
+        assertThatThrownBy(() -> repair(usual())).hasMessageContaining("there is no node 9");
+        destroy(7);
+        assertThat(repair(usual()).spans()).isEmpty();
+        destroy(6);
+        assertThatThrownBy(() -> repair(usual())).hasMessageContaining("node 7 does not answer");
+        lost = List.of(6, 7);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("range repair --lost 6,7"));
+        assertThat(cluster.call(usual().withDryRun(true)).spans())
+                .anyMatch(span -> span.span().contains(key(0)));
+
+        List.of(node(6), node(7)).forEach(TestNode::start);
+        cluster.until(
+                Admin.GetStatus::new,
+                status -> status.nodes().stream().filter(NodeStatus::live).count() == 7);
+        assertThat(cluster.contents()).hasSize(KEYS);
+    }
+
+    @Test
+    void aSpanWithoutASurvivorComesFromTheBackupAndAStandbyGoesOn() {
+        form(7);
+        long beforeBackups = cluster.await(cluster.client::now);
+        schedule();
+        TestCluster standby = new TestCluster(simulator, "b", 3, destination);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        cluster.write(List.of(key(1)), -1);
+        awaitRound();
+        List<Version> before = cluster.contents();
+        destroy(5, 6, 7);
+
+        assertThat(spanOfFirstKey(repair(usual())).source()).isEqualTo(Source.BACKUP);
+
+        assertThat(cluster.contents()).isEqualTo(before);
+        assertThatThrownBy(() -> cluster.await(() -> cluster.client.getAsOf(key(1), beforeBackups)))
+                .matches(failure -> Futures.codeOf(failure) == ErrorCode.RESTORING);
+        cluster.load(KEYS / 2, 7);
+        awaitRound();
+        standby.call(new JobCalls.PromoteJob(following.job(), false));
+        standby.completed(following);
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
+        assertThat(archive.contents().restorable()).hasSize(1);
+        assertThat(archive.list()).filteredOn(BackupSummary::startsChain).hasSize(1);
+    }
+
+    @Test
+    void withNeitherSourceTheOperatorMustAcceptAnEmptySpanAndNoIncrementalFollows() {
+        form(7);
+        cluster.completed(cluster.startFull());
+        destroy(5, 6, 7);
+
+        assertThatThrownBy(() -> repair(usual())).hasMessageContaining("--accept-empty");
+        RepairedSpan span = spanOfFirstKey(repair(new RepairRanges(lost, null, null, false, true, true, false)));
+
+        assertThat(span.exactThrough()).isZero();
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).isLive()).isFalse();
+        assertThatThrownBy(() -> cluster.completed(cluster.startIncremental()))
+                .hasMessageContaining("Take a full backup");
+    }
+
+    @Test
+    void anUnreadableCollectionIsRefusedAndDoingWithoutItStartsANewChain() {
+        form(7);
+        schedule();
+        node(5).cutPower();
+        pass(3);
+        cluster.write(List.of(key(0)), 33);
+        awaitRound();
+        destroy(6, 7);
+        node(5).start();
+        destination.beforeEachCall((_, _) -> {
+            throw MemoryDestination.outage();
+        });
+
+        assertThatThrownBy(() -> repair(usual())).hasMessageContaining("--without-backup");
+        repair(new RepairRanges(lost, null, null, true, false, true, false));
+
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(100);
+        awaitRound();
+        assertThat(saved()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aSurvivorTakesNewerWritesFromTheBackupAndARetryOfOneChangesNothing() {
+        form(7);
+        schedule();
+        node(5).cutPower();
+        pass(3);
+        Key counter = key(0).next();
+        Write increment = new Write(List.of(), List.of(new Step.Increment(counter, 1)), false);
+        Request attempt = new Request.Attempt(7, 1, 0, cluster.await(cluster.client::now), 0, new long[0], increment);
+        lost = List.of(6, 7);
+        answersOf(lost, attempt);
+        awaitRound();
+        destroy(6, 7);
+        node(5).start();
+
+        assertThat(spanOfFirstKey(repair(usual())).source()).isEqualTo(Source.BOTH);
+
+        answersOf(List.of(1, 2, 3, 4, 5), attempt);
+        assertThat(cluster.await(() -> cluster.client.get(counter)).value())
+                .asString()
+                .isEqualTo("1");
+    }
+
+    @Test
+    void aRoundThatAFrozenNodeCompletesAfterTheRepairIsNotListed() {
+        form(3);
+        schedule();
+        TestNode frozen = cluster.coordinator();
+        List<TestNode> others =
+                cluster.nodes.stream().filter(node -> node != frozen).toList();
+        others.getFirst().cutPower();
+        pass(3);
+        awaitRound();
+        cluster.write(List.of(key(0)), 33);
+        AtomicBoolean publishing = new AtomicBoolean();
+        destination.beforeEachCall((operation, name) -> {
+            if (operation != MemoryDestination.Operation.READ
+                    && name.endsWith(".manifest")
+                    && publishing.compareAndSet(false, true)) {
+                destroy(frozen.id(), others.getLast().id());
+                others.getFirst().start();
+                repair(usual());
+            }
+        });
+
+        simulator.await("the round", Duration.ofMinutes(5), publishing::get);
+
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(100);
+        assertThat(saved()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aHealthyPrefixIsRestoredMeanwhileAndARestoreOfLostKeysMustBeCancelled() {
+        form(7);
+        place(key(100), 1, 2, 3);
+        List<Version> before = cluster.contents();
+        JobInfo full = cluster.completed(cluster.startFull());
+        cluster.write(
+                IntStream.range(0, KEYS)
+                        .filter(i -> i < 10 || i >= 110)
+                        .mapToObj(TestCluster::key)
+                        .toList(),
+                -1);
+        cluster.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
+        JobInfo ofLostKeys = cluster.startRestore(full.asOf(), "key/0000");
+        pass(10);
+        place(key(0), 5, 6, 7);
+        destroy(6, 7);
+        cluster.nodes.forEach(TestNode::release);
+
+        cluster.completed(cluster.startRestore(full.asOf(), "key/0011"));
+        assertThatThrownBy(() -> repair(usual())).hasMessageContaining("job cancel " + ofLostKeys.job());
+        cluster.call(new JobCalls.CancelJob(ofLostKeys.job()));
+        repair(usual());
+
+        assertThat(cluster.ended(ofLostKeys).state()).isEqualTo(JobState.CANCELLED);
+        cluster.completed(cluster.startRestore(full.asOf(), "key/0000"));
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void lostNodesThatRunApartHaveStoppedAnsweringWhenTheRepairEnds() {
+        form(7);
+        lost = List.of(6, 7);
+        for (int inside : lost) {
+            for (int outside = 1; outside <= 5; outside++) {
+                simulator
+                        .network()
+                        .block(
+                                node(inside).process().machine(),
+                                node(outside).process().machine());
+                simulator
+                        .network()
+                        .block(
+                                node(outside).process().machine(),
+                                node(inside).process().machine());
+            }
+        }
+        pass(3);
+        assertThat(answersOfLost()).anyMatch(Response.Values.class::isInstance);
+        RepairRanges patient = new RepairRanges(lost, null, null, false, false, false, false);
+
+        RepairReport report;
+        do {
+            report = cluster.await(() -> cluster.client.call(node(1).address(), patient, Duration.ofMinutes(1)));
+            pass(1 + Math.toIntExact(report.waitSeconds()));
+        } while (report.waitingFor() != null);
+
+        assertThat(spanOfFirstKey(report).source()).isEqualTo(Source.SURVIVOR);
+        assertThat(answersOfLost()).hasSize(2).noneMatch(Response.Values.class::isInstance);
+    }
+
+    private List<Response> answersOfLost() {
+        return answersOf(lost, new Request.Get(List.of(key(0)), Request.LATEST));
+    }
+
+    private List<Response> answersOf(List<Integer> nodes, Request request) {
+        List<Response> answers = new ArrayList<>();
+        nodes.forEach(id -> node(id).ranges().serve(request, answers::add));
+        pass(6);
+        return answers;
+    }
+
+    @Test
+    void aRestoreThatTheSurvivingMetadataTakesForUnfinishedIsNotUndone() {
+        form(3);
+        List<Version> before = cluster.contents();
+        schedule();
+        long whole = archive.list().getFirst().asOf();
+        cluster.write(IntStream.range(0, 100).mapToObj(TestCluster::key).toList(), -1);
+        cluster.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
+        JobInfo restore = cluster.startRestore(whole, "key/000");
+        pass(10);
+        node(3).cutPower();
+        cluster.nodes.forEach(TestNode::release);
+        cluster.completed(restore);
+        awaitRound();
+        destroy(1, 2);
+        node(3).start();
+
+        repair(usual());
+
+        cluster.ended(restore);
+        assertThat(cluster.contents()).isEqualTo(before);
+        awaitRound();
+        assertThat(saved()).isEqualTo(before);
+    }
+
+    /** With seven nodes, the first key is on the last three. */
+    private void form(int nodes) {
+        cluster = new TestCluster(simulator, "a", nodes, destination);
+        cluster.set("placement.balance", "off");
+        cluster.splitEvery(KEYS, 20);
+        if (nodes == 7) {
+            place(key(0), 5, 6, 7);
+        }
+        cluster.load(KEYS, 100);
+        pass(2);
+    }
+
+    private void place(Key key, Integer... ids) {
+        cluster.until(
+                () -> {
+                    Stream.of(ids).forEach(id -> cluster.call(new Admin.MoveLease(key, id)));
+                    return new Admin.ListRanges(key);
+                },
+                list -> list.ranges().getFirst().replicas().equals(List.of(ids)));
+    }
+
+    private TestNode node(int id) {
+        return cluster.nodes.stream()
+                .filter(node -> node.id() == id)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void destroy(Integer... ids) {
+        lost = List.of(ids);
+        lost.forEach(id -> node(id).cutPower());
+    }
+
+    private RepairRanges usual() {
+        return new RepairRanges(lost, null, null, false, false, true, false);
+    }
+
+    private RepairReport repair(RepairRanges request) {
+        return cluster.until(() -> request, report -> report.waitingFor() == null);
+    }
+
+    private static RepairedSpan spanOfFirstKey(RepairReport report) {
+        return report.spans().stream()
+                .filter(span -> span.span().contains(key(0)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void schedule() {
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, URI, null, "0 0 29 2 *", "0 30 * * * *", 0, false, true, Pace.USUAL, false));
+        awaitRound();
+    }
+
+    private void awaitRound() {
+        long now = cluster.await(cluster.client::now);
+        cluster.until(
+                Admin.GetStatus::new,
+                _ -> archive.list().stream().anyMatch(backup -> RoundId.isRound(backup.id()) && backup.asOf() >= now));
+    }
+
+    private List<Version> saved() {
+        List<Version> rows = new ArrayList<>();
+        archive.liveKeys(archive.chain(null), Span.ALL).forEachRemaining(rows::add);
+        return Acknowledged.withoutTimestamps(rows);
+    }
+
+    private void pass(int seconds) {
+        simulator.runFor(Duration.ofSeconds(seconds));
+    }
+}

@@ -1,0 +1,21 @@
+package io.stillframe.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A quick, fixed set of seeds. {@code bench/simulate --scenario repair} runs many. */
+class RepairSimulationTest {
+
+    @Test
+    void aRepairLeavesOneOwnerAndLosesOnlyWhatItReports() {
+        assertThat(Scenario.REPAIR.eventsOfFirst(12))
+                .contains(
+                        "spans repaired from: survivor",
+                        "writes lost inside the window",
+                        "transactions named",
+                        "interruptions",
+                        "chains that went on",
+                        "nodes that heard of their removal");
+    }
+}
