@@ -40,7 +40,10 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Recovering without corrupting](disaster-recovery.md) | Keeping clients out of an empty cluster |
 | [A standby, and rolling a prefix back](standby.md) | Following a collection, promotion and `--replace` |
 | [The disaster drill on separate machines](disaster-drill.md) | Losing a whole cluster under load |
-| [Bringing back only the spans that lost their majority](lost-majorities.md) | Not built: what a design would have to settle |
+| [Bringing back only the spans that lost their majority](lost-majorities.md) | What a design had to settle |
+| [Repairing ranges that lost their majority](range-repair.md) | New ranges from survivors and backups |
+| [Importing a file](import.md) | Sorting in the command, and loading as a restore does |
+| [The change feed](change-feed.md) | Cursors, and pages that are exports |
 | [Reading a chain from a slow store](chain-reader.md) | Large requests, made early and side by side |
 | [Using a backup without restoring it all](using-backups.md) | Single keys, and restores under another prefix |
 
@@ -59,6 +62,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The stall of a graceful restart](graceful-restarts.md) | What a stopping or returning node held up |
 | [Noticing a disk that was rolled back in place](old-disks.md) | Evidence that lies outside the disk |
 | [Ending the needless waits after a reboot](reboots.md) | Rejoining safely while a peer is dead |
+| [One machine stays off after a power cut](one-machine-stays-off.md) | Replacing cluster time without it |
 | [Comparing replicas](replica-audit.md) | Finding a replica that differs |
 | [One gate for upgrades](one-gate.md) | Refusing old nodes, and one check for all that is new |
 | [Formats of log entries and receipts](log-formats.md) | Tagged fields, apart from the wire |
@@ -101,12 +105,14 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 |---|---|
 | [The native protocol and the client](protocol.md) | Routing, pipelining and retries |
 | [The Redis gateway: order, cursors and memory](redis-gateway.md) | Pipelines, `SCAN` and bounded buffers |
-| [What goes into the client's jar](client-jar.md) | Running on Java 21, without the server's classes |
+| [What goes into the client's jar](client-jar.md) | Running on Java 21 and under Spring Boot |
 | [Real clients, and a new operator's first day](real-clients.md) | What Redis libraries and the operator's guide met |
 | [Scans and multi-gets](scans-and-multi-gets.md) | Speeding up the slowest operations |
+| [Reverse scans](reverse-scans.md) | Going back by the index, and routing by the last possible key |
 | [Requests of very many keys](large-requests.md) | Keeping one huge request from stalling the rest |
 | [The tail of write latency at high load](write-tail.md) | Where the slowest writes wait |
 | [Background work on spare cores](spare-cores.md) | Which threads get a core first on a busy machine |
+| [Several range loops](several-loops.md) | Strands for plain writes, and barriers for all else |
 | [Waking less often](waking-less.md) | Trading a little latency for CPU under many connections |
 | [Pacing a leader's sends, and the garbage collector](pacing-and-collector.md) | How long to batch, and why ZGC |
 | [Overload that outlasted its cause](overload.md) | Windows in the client |
@@ -117,6 +123,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [One order for all reads and writes](one-order.md) | Marks of writes in flight, and multi-gets in one round |
 | [Deadlines for writes](write-deadlines.md) | Redis commands that come late or twice |
 | [Transactions across ranges](transactions.md) | Two-phase commit in which the hottest range decides |
+| [Keys that expire](expiry.md) | Deadlines that each reader judges at its own timestamp |
+| [Named users and the audit log](named-users.md) | One check for both ports, and hiding the bounds of ranges |
 
 ## Measurements
 

@@ -317,6 +317,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A copy of a disk and its original each kept their own cluster time](a-copy-and-its-original-keep-two-times.md)
 - [`status` hid why the metadata group had no leader](status-hides-why-the-metadata-group-waits.md)
 - [A removal just after a split cost the right half a replica](removal-just-after-a-split-costs-the-right-half-a-replica.md)
+- [A restore's fence hid a transaction's results](a-fence-hides-a-transactions-results.md)
+- [An outage of the store logged a stack trace every three seconds](an-outage-logs-a-stack-trace-every-three-seconds.md)
 - [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
 - [Backups were built on an old manifest that had gone bad](backups-built-on-an-old-bad-manifest.md)
 - [One full disk cost an incremental its history](one-full-disk-costs-an-incremental-its-history.md)
