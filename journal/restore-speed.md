@@ -335,4 +335,5 @@ thread of a node. That would limit a node to about 700 MB/s.
 - **A bucket within 20% of a folder.** It still takes twice as long. The SDK took about 4 ms of CPU for each request while cold, and doubles the compiling. Nearly a third of the time passes
   before the first byte, since the coordinator opens the collection twice and then each node loads the SDK. A heap of 4 GiB has room for three lanes of such a chain, and all twelve
   need about 20 GiB. Larger heaps were not run.
-- **Ignite at 5 GB** was not run.
+- **Ignite at 5 GB has no figure.** `bench/compare --rows restore --keys 18000000` was given too little time. Ignite had not loaded its keys after 315 s. Stillframe and
+  its 0.6.0 took 79 and 95 s to load, and were stopped at 110 s, before their restores had ended.
