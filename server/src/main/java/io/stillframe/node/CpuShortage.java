@@ -49,7 +49,13 @@ final class CpuShortage implements AutoCloseable {
     private final Pulse pulse;
     private final Pulse.Window[] windows = new Pulse.Window[WINDOWS];
     private int nextWindow;
+
+    /** Kept at hand, since the range loop of a node that is short has a long queue. */
+    private Absences peers = new Absences(List.of(), List.of(), List.of(), List.of());
+
     private boolean asking;
+    private boolean isShort;
+    private boolean singledOut;
     private boolean shedding;
     private long probationNanos = PROBATION_NANOS_MIN;
     private long lastShortNanos;
@@ -77,9 +83,10 @@ final class CpuShortage implements AutoCloseable {
         pulse.close();
     }
 
-    /** Where a shortage strikes all nodes at once, another's median may be a window ahead of this one's. */
+    /** Where a shortage strikes all nodes at once, another may have had two such windows and this one only one. */
     private long recentDelayNanos() {
-        return ranked(WINDOWS - 2, Pulse.Window::meanDelayNanos);
+        Pulse.Window last = windows[Math.floorMod(nextWindow - 1, WINDOWS)];
+        return Math.max(last.meanDelayNanos(), ranked(WINDOWS - 2, Pulse.Window::meanDelayNanos));
     }
 
     private long ranked(int rank, ToLongFunction<Pulse.Window> figure) {
@@ -89,15 +96,22 @@ final class CpuShortage implements AutoCloseable {
     private void review(Pulse.Window window) {
         windows[nextWindow] = window;
         nextWindow = (nextWindow + 1) % WINDOWS;
-        long delayNanos = ranked(WINDOWS / 2, Pulse.Window::meanDelayNanos);
-        long latePercent = ranked(WINDOWS / 2, Pulse.Window::latePercent);
-        if (latePercent >= (shedding ? RECOVERED_PERCENT : SHORT_PERCENT) && !asking && agent.isUpgraded()) {
+        Futures.on(loop, ranges.absences()).thenAccept(latest -> peers = latest);
+        int limitPercent = shedding ? RECOVERED_PERCENT : SHORT_PERCENT;
+        // Each step takes long on a node that is short, so it asks one window before it could decide.
+        boolean mayBeShort = ranked(WINDOWS / 2 + 1, Pulse.Window::latePercent) >= limitPercent;
+        isShort = ranked(WINDOWS / 2, Pulse.Window::latePercent) >= limitPercent;
+        singledOut &= mayBeShort;
+        if (mayBeShort && !asking && agent.isUpgraded()) {
             asking = true;
-            Futures.on(loop, ranges.absences())
-                    .thenCompose(peers -> isSingledOut(delayNanos, peers))
-                    .thenAccept(this::onComparison)
-                    .whenComplete((_, _) -> asking = false);
+            isSingledOut(ranked(isShort ? WINDOWS / 2 : WINDOWS / 2 + 1, Pulse.Window::meanDelayNanos), peers)
+                    .thenAccept(found -> {
+                        asking = false;
+                        singledOut = found;
+                        shedIfDue();
+                    });
         }
+        shedIfDue();
         if (shedding && loop.nanoTime() - lastShortNanos > probationNanos) {
             LOG.info("This node is no longer shorter of CPU than its peers, and takes leases again");
             setShedding(false);
@@ -105,20 +119,20 @@ final class CpuShortage implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> isSingledOut(long delayNanos, Absences known) {
-        List<Integer> peers = Stream.concat(known.heard().stream(), known.silent().stream())
+        List<Integer> all = Stream.concat(known.heard().stream(), known.silent().stream())
                 .distinct()
                 .toList();
-        return Futures.all(peers.stream()
+        return Futures.all(all.stream()
                         .filter(known.heard()::contains)
                         .map(peer -> agent.call(peer, new AskShortage(), TIMEOUT)
                                 .thenApply(its -> !its.refusesLeases() && TIMES_WORSE * its.delayNanos() <= delayNanos)
                                 .exceptionally(_ -> false))
                         .toList())
-                .thenApply(betterOff -> 3 * betterOff.stream().filter(is -> is).count() >= 2L * (peers.size() + 1));
+                .thenApply(betterOff -> 3 * betterOff.stream().filter(is -> is).count() >= 2L * (all.size() + 1));
     }
 
-    private void onComparison(boolean singledOut) {
-        if (!singledOut) {
+    private void shedIfDue() {
+        if (!isShort || !singledOut) {
             return;
         }
         if (!shedding) {
