@@ -12,6 +12,9 @@ final class CachedRange {
     int leader;
     long term;
 
+    /** Whether the cache has dropped it for newer routes. */
+    boolean replaced;
+
     /** The last round of {@link Standbys} that was told of this range. */
     long usedInRound = -1;
 

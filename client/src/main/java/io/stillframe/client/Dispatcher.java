@@ -337,13 +337,16 @@ final class Dispatcher {
         List<Operation<?>> old = oldestFirst.values().stream()
                 .takeWhile(operation -> nowNanos - operation.startNanos >= oldNanos)
                 .toList();
+        long lastRefusalNanos = NodeWindow.lastRefusalNanos(NodeWindow.patienceNanos(timeout));
         String why = "no answer in " + timeout.toMillis() + " ms" + pin.remark();
         // Held back meanwhile, or each expiry would release the next write of its key just before that expires too.
         dispatching = true;
         for (Operation<?> operation : old) {
             if (nowNanos - operation.startNanos >= timeout.toNanos()) {
                 giveUp(operation, why);
-            } else if (!shed(operation) && operation.isOverdue(nowNanos)) {
+            } else if (nowNanos - operation.startNanos <= lastRefusalNanos && shed(operation)) {
+                continue;
+            } else if (!operation.isFinished() && operation.isOverdue(nowNanos)) {
                 operation.trustedNanos = nowNanos;
                 checkLeader(operation);
             } else if (operation.queuedIn != null) {
@@ -368,7 +371,7 @@ final class Dispatcher {
 
     /** No node redirects after a split whose halves it both leads, and the one half would wait behind the other. */
     private void checkForSplit(Operation<?> operation, NodeWindow window, long nowNanos) {
-        if (routes.find(operation.key) != operation.route) {
+        if (operation.route == null || operation.route.replaced) {
             wake(operation);
         } else if (nowNanos - splitCheckDueNanos >= 0 && window.waitsForItsOwnRange(operation)) {
             splitCheckDueNanos = nowNanos + SPLIT_CHECK_PAUSE_NANOS;

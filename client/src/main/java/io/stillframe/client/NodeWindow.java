@@ -90,6 +90,11 @@ final class NodeWindow {
         return timeout.toNanos() / PATIENCES_PER_TIMEOUT;
     }
 
+    /** An operation that has waited longer is never refused. */
+    static long lastRefusalNanos(long patienceNanos) {
+        return patienceNanos + PERIOD_NANOS;
+    }
+
     /** A write that may have been applied never queues, since it could not be refused there. */
     boolean admits(Operation<?> operation) {
         boolean first = queuedBySerial.isEmpty() || operation.serial < queuedBySerial.firstKey();
@@ -184,7 +189,7 @@ final class NodeWindow {
         long limitNanos =
                 nowNanos - shedNanos < QUIET_NANOS ? Math.min(patienceNanos, SHORT_WAIT_NANOS) : patienceNanos;
         long waitedNanos = nowNanos - operation.startNanos;
-        if (waitedNanos < limitNanos || waitedNanos > patienceNanos + PERIOD_NANOS || operation.isUnsettled()) {
+        if (waitedNanos < limitNanos || waitedNanos > lastRefusalNanos(patienceNanos) || operation.isUnsettled()) {
             return false;
         }
         boolean refusing = nowNanos - refusedNanos < PERIOD_NANOS || nowNanos - turnedAwayNanos < PERIOD_NANOS;

@@ -65,6 +65,7 @@ final class RouteCache {
 
     private void cut(CachedRange old, Span taken) {
         byStart.remove(old.span.start());
+        old.replaced = true;
         if (old.span.start().isBefore(taken.start())) {
             add(old.narrowedTo(old.span.withEnd(taken.start())));
         }
