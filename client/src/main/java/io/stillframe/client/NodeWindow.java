@@ -52,7 +52,6 @@ final class NodeWindow {
     private final Loop loop;
     private final long patienceNanos;
     private final long stallNanos;
-    private final Arrears arrears;
     private final RangeShares shares = new RangeShares();
     private final NavigableMap<Long, Operation<?>> queuedBySerial = new TreeMap<>();
     private int inFlight;
@@ -68,7 +67,7 @@ final class NodeWindow {
     private long shedNanos;
     private long newWorkNanos;
 
-    /** When an operation last got through without waiting, or the node gained on its arrears or came back from a stall or idleness. */
+    /** When an operation last got through without waiting, or the node came back from a stall or from idleness. */
     private long keptUpNanos;
 
     NodeWindow(Dispatcher dispatcher, int node) {
@@ -78,7 +77,6 @@ final class NodeWindow {
         patienceNanos = patienceNanos(dispatcher.timeout);
         stallNanos = Math.min(STALL_NANOS_MAX, patienceNanos / 4 * 3);
         periodStartNanos = loop.nanoTime();
-        arrears = new Arrears(dispatcher.timeout.toNanos(), periodStartNanos);
         answeredNanos = periodStartNanos;
         keptUpNanos = periodStartNanos;
         refusedNanos = periodStartNanos - QUIET_NANOS;
@@ -159,12 +157,7 @@ final class NodeWindow {
             keptUpNanos = nowNanos;
         }
         answeredNanos = nowNanos;
-        arrears.onAnswer(nowNanos - operation.startNanos);
         if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
-            // Refusals make answers younger too.
-            if (arrears.endPeriod(nowNanos) && nowNanos - shedNanos >= QUIET_NANOS) {
-                keptUpNanos = nowNanos;
-            }
             periodStartNanos = nowNanos;
             periodsBehind = inFlight > answersInPeriod ? periodsBehind + 1 : 0;
             answersInLastPeriod = answersInPeriod;
