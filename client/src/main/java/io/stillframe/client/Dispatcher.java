@@ -38,6 +38,7 @@ final class Dispatcher {
     final RouteCache routes = new RouteCache();
     final Locator locator;
     final SearchPace searchPace;
+    final Successors successors = new Successors(this);
     final Session session;
     final Duration timeout;
     final MemoryBudget gathered;
@@ -180,6 +181,16 @@ final class Dispatcher {
         if (!dispatching) {
             dispatchWoken();
         }
+    }
+
+    /** Sends on the operations that wait for a node which no longer leads their ranges. */
+    void reroute(int former) {
+        oldestFirst.values().stream()
+                .filter(operation -> operation.isInFlightTo(former)
+                        || (operation.queuedIn != null && operation.queuedIn.node == former))
+                .filter(operation -> operation.route != null && operation.route.leader != former)
+                .toList()
+                .forEach(this::wake);
     }
 
     /** Sends as much of the window's queue as there is room for. */

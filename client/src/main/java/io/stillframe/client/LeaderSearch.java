@@ -192,12 +192,15 @@ final class LeaderSearch {
         return dispatcher.routes.find(key) != range;
     }
 
-    private void end() {
+    void end() {
         if (range.search == this) {
             range.search = null;
             line.leave(this);
             if (!waiting.isEmpty() && ((blocking && asked) || range.leader != firstLeader || isObsolete())) {
                 line.onProgress();
+            }
+            if (firstLeader != RangeDescriptor.NO_NODE && range.leader != firstLeader) {
+                dispatcher.successors.onLeaseLeft(firstLeader);
             }
         }
         List<Operation<?>> woken = List.copyOf(waiting);

@@ -236,7 +236,8 @@ final class ModelCluster {
     private CompletableFuture<FindLeaders.Reply> findLeaders(FindLeaders call) {
         surveys++;
         return completedFuture(new FindLeaders.Reply(
-                call.keys().stream().map(key -> routeOf(key).term()).toList()));
+                call.keys().stream().map(key -> routeOf(key).term()).toList(),
+                call.keys().stream().map(key -> routeOf(key).leader()).toList()));
     }
 
     private void start(int id, String address) {

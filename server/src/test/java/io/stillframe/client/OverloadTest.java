@@ -83,9 +83,25 @@ class OverloadTest extends ModelTestBase {
     void losingAThirdOfTheNodesFailsNothingIfTheOthersCanJustCarryTheLoad() {
         loseAThirdOfTheNodesAt(2 * NODE_CAPACITY_PER_SECOND * 95 / 100);
 
-        KnownIssue.expectedToFail(
-                "refusals by the other nodes",
-                () -> assertThat(refused).as("refusals by the other nodes").isZero());
+        assertThat(refused).as("refusals by the other nodes").isZero();
+    }
+
+    @Test
+    void onceOneRangeHasLeftASlowNodeNoRequestWaitsThereForItsOthers() {
+        AsyncClient caller = clients.getFirst();
+        busyUntilNanos[3] = simulator.nowNanos() + 15 * SECOND_NANOS;
+        for (int range = 2; range < RANGES; range += 3) {
+            cluster.lead(startOf(range), 1 + range % 2);
+        }
+        await(caller.put(Key.of(startOf(2)), bytes("v")));
+        simulator.runFor(Duration.ofMillis(100));
+
+        for (int range = 5; range < RANGES; range += 30) {
+            track(caller.put(Key.of(startOf(range)), bytes("v")), true);
+        }
+        simulator.runFor(Duration.ofMillis(200));
+
+        assertThat(served).isEqualTo(RANGES / 30);
     }
 
     @Test

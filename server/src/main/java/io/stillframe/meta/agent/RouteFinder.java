@@ -14,6 +14,7 @@ import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,10 +58,14 @@ public final class RouteFinder {
     }
 
     FindLeaders.Reply ownLeaders(FindLeaders call) {
-        return new FindLeaders.Reply(call.keys().stream()
-                .map(ranges::route)
-                .map(route -> route == null || route.leader() == RangeDescriptor.NO_NODE ? 0 : route.term())
-                .toList());
+        List<Long> terms = new ArrayList<>();
+        List<Integer> leaders = new ArrayList<>();
+        for (Key key : call.keys()) {
+            Route route = ranges.route(key);
+            leaders.add(route == null ? RangeDescriptor.NO_NODE : route.leader());
+            terms.add(route == null || route.leader() == RangeDescriptor.NO_NODE ? 0 : route.term());
+        }
+        return new FindLeaders.Reply(terms, leaders);
     }
 
     public CompletableFuture<Locate.Reply> locate(Locate call) {

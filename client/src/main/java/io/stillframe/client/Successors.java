@@ -1,0 +1,88 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.FindLeaders;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A slow or dead node that has lost one lease has probably lost all. So the client asks for the leaders of all its ranges
+ * at once, and sends it no more requests that would each have to be late first. See journal/failures-at-peak.md.
+ */
+final class Successors {
+    private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final int KEY_BYTES_PER_ROUND_MAX = 64 << 10;
+
+    private final Dispatcher dispatcher;
+    private final Set<Integer> pausing = new HashSet<>();
+    private final Set<Integer> due = new HashSet<>();
+
+    Successors(Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
+    }
+
+    /** A search has found another leader for a range of this node. */
+    void onLeaseLeft(int node) {
+        due.add(node);
+        askIfDue(node);
+    }
+
+    private void askIfDue(int node) {
+        if (dispatcher.isClosed() || pausing.contains(node) || !due.remove(node)) {
+            return;
+        }
+        pausing.add(node);
+        dispatcher.loop.schedule(PAUSE, () -> {
+            pausing.remove(node);
+            askIfDue(node);
+        });
+        rangesByFollower(node).forEach((follower, ranges) -> {
+            List<Key> keys = ranges.stream().map(range -> range.span.start()).toList();
+            dispatcher
+                    .nodes
+                    .askIfReady(follower, new FindLeaders(keys))
+                    .thenAccept(reply -> learn(node, ranges, reply));
+        });
+    }
+
+    private Map<Integer, List<CachedRange>> rangesByFollower(int leader) {
+        Map<Integer, List<CachedRange>> found = new TreeMap<>();
+        int keyBytes = 0;
+        for (CachedRange range : dispatcher.routes.overlapping(Span.ALL, Integer.MAX_VALUE)) {
+            if (range.leader == leader && keyBytes < KEY_BYTES_PER_ROUND_MAX) {
+                List<Integer> voters = range.descriptor.voters();
+                int follower = voters.get((voters.indexOf(leader) + 1) % voters.size());
+                found.computeIfAbsent(follower, unused -> new ArrayList<>()).add(range);
+                keyBytes += range.span.start().length();
+            }
+        }
+        return found;
+    }
+
+    /** It keeps the terms that it had, since the node may speak of another range that has the same key. */
+    private void learn(int former, List<CachedRange> ranges, FindLeaders.Reply reply) {
+        List<Integer> leaders = reply.leaders();
+        if (leaders == null) {
+            return;
+        }
+        for (int i = 0; i < ranges.size(); i++) {
+            CachedRange range = ranges.get(i);
+            if (range.leader == former
+                    && leaders.get(i) != former
+                    && reply.terms().get(i) > range.term) {
+                range.leader = leaders.get(i);
+                due.add(former);
+                if (range.search != null) {
+                    range.search.end();
+                }
+            }
+        }
+        dispatcher.reroute(former);
+    }
+}
