@@ -1,0 +1,54 @@
+# Failures at peak: the compiler, and the clients' routes
+
+**Problem.** Four targets at 60% of what the other nodes can carry: no error and normal latency 3 s after a zone is lost; a write p99 under 50 ms while it returns;
+normal 5 s after a node is starved; and normal 5 s after all nodes serve again. Two of these had never been measured by `bench/failures-at-peak`.
+
+## Where the time went
+
+Three nodes of two cores and 700 ranges, at 30,000 or 40,000 operations a second, on a busy machine with a profiler attached. Each figure is one run.
+
+| Phase | Profile |
+|---|---|
+| The 12 s in which restarted nodes begin to serve | The C2 compiler 35% of the nodes' CPU, C1 9%, range loops 12%, network loops 7%, control loops 6%, rehearsals 3% |
+| The five seconds after a zone is lost | C2 takes 0.35 to 0.42 of a core on each survivor, which is most of what was spare |
+| A zone's return | On a survivor, C2 takes 0.15 to 0.2 of a core, the control loop 0.1 for reports and placement, and reading old entries 0.05 |
+| The load generator during the outage | Up to two thirds in the client's sweep, half of that searching for routes |
+| A starved node | It gave its leases away after 3.4 s. In a later run, writes stayed slow for four seconds after that step |
+
+Nodes of one core were still compiling after 40 s of load, so that size measures only the warm-up.
+
+## Less inlining
+
+`bench/serving-cpu` on three nodes of three cores, two clusters side by side. Each cell has two runs. A third round is left out, in which the host withheld processors and peaks were 80,000 to 154,000.
+
+| Flags | C2's µs for an operation, 20 s into the load | All other µs | Peak, thousands |
+|---|--:|--:|--:|
+| None | 6.8, 7.6 | 60, 63 | 242, 228 |
+| `InlineSmallCode=1000` | 4.3, 5.8 | 61, 63 | 227, 250 |
+| **`InlineSmallCode=500 FreqInlineSize=150`** | 3.2, 2.7 | 65, 64 | 235, 239 |
+| `InlineSmallCode=600 FreqInlineSize=80 MaxInlineLevel=5` | 2.9, 2.9 | 68, 68 | 202, 221 |
+
+The chosen row halves the compiler's work, and costs about 5% of the other CPU at a steady load. The last row cut C2 from 41 to 16 CPU-seconds in a whole run, but loses a tenth of the peak.
+Adding `PerMethodTrapLimit=0` to it, so that a failover throws no code away, made every phase slower in one run.
+
+## Routes in bulk
+
+A client mended each route only after a request had been late on it, and it has hundreds of routes to one node. Now the first lease that is found to have left a late node makes the client ask a follower about
+all the others (`Successors`), at most four times a second. Requests that wait for that node go to the new leaders at once. Pushing routes from the nodes was not built: they would have to track what each client uses.
+
+In `OverloadTest`'s model this also ended the refusals when a third of the nodes is lost at 95% of what the others can carry.
+
+## A starved node decides sooner
+
+After its third bad window the node asked its range loop for its peers, and then the peers for their delays. Each step waited for its next slice of CPU. It now keeps the list at hand, and asks after the second window.
+It decided after about 2.3 and 1.8 s in two runs, against 3.4 s in one before.
+
+By the code, the rule needs all four peers of a node that has four. So beside one dead node, or a second starved one, such a node keeps its leases.
+
+## What failed
+
+After an outage a client serves its old requests and refuses new ones. We tried refusing nothing while the age of a node's answers falls fast enough to reach zero within the timeout.
+`OverloadTest` still had 4,500 refusals: a window's answers pause for over a second when it shrinks, so the gain does not show within the patience. It would also have delayed the return to normal. The commit is named
+"Try refusing nothing while a node gains on its backlog".
+
+We took a drop to 2,000 operations a second, late in each recovery, for a stall of the cluster. The nodes were not busy. It seems to be the load generator, whose loops were too far behind to close their windows on time.
