@@ -348,16 +348,13 @@ final class Dispatcher {
         List<Operation<?>> old = oldestFirst.values().stream()
                 .takeWhile(operation -> nowNanos - operation.startNanos >= oldNanos)
                 .toList();
-        long lastRefusalNanos = NodeWindow.lastRefusalNanos(NodeWindow.patienceNanos(timeout));
         String why = "no answer in " + timeout.toMillis() + " ms" + pin.remark();
         // Held back meanwhile, or each expiry would release the next write of its key just before that expires too.
         dispatching = true;
         for (Operation<?> operation : old) {
             if (nowNanos - operation.startNanos >= timeout.toNanos()) {
                 giveUp(operation, why);
-            } else if (nowNanos - operation.startNanos <= lastRefusalNanos && shed(operation)) {
-                continue;
-            } else if (!operation.isFinished() && operation.isOverdue(nowNanos)) {
+            } else if (!shed(operation, nowNanos) && operation.isOverdue(nowNanos)) {
                 operation.trustedNanos = nowNanos;
                 checkLeader(operation);
             } else if (operation.queuedIn != null) {
@@ -370,8 +367,11 @@ final class Dispatcher {
     }
 
     /** Refuses the operation if it has waited too long for a node that is overloaded. Returns whether it has ended. */
-    private boolean shed(Operation<?> operation) {
-        CachedRange range = operation.isFinished() || operation.isInFlight() ? null : routes.find(operation.key);
+    private boolean shed(Operation<?> operation, long nowNanos) {
+        boolean tooLate =
+                nowNanos - operation.startNanos > NodeWindow.lastRefusalNanos(NodeWindow.patienceNanos(timeout));
+        CachedRange range =
+                tooLate || operation.isFinished() || operation.isInFlight() ? null : routes.find(operation.key);
         if (range != null
                 && range.leader != RangeDescriptor.NO_NODE
                 && windowFor(operation, range.leader).sheds(operation)) {
