@@ -69,12 +69,17 @@ record Blinds(KeySet readable) {
             Span own = readable.spanAt(key);
             return new Locate.Reply(own == null ? List.of() : cut(routes, own), addresses);
         }
-        if (call instanceof FindLeaders(List<Key> keys) && reply instanceof FindLeaders.Reply(List<Long> terms)) {
-            return new FindLeaders.Reply(IntStream.range(0, keys.size())
-                    .mapToObj(i -> readable.contains(keys.get(i)) ? terms.get(i) : Long.valueOf(0))
-                    .toList());
+        if (call instanceof FindLeaders(List<Key> keys) && reply instanceof FindLeaders.Reply(var terms, var leaders)) {
+            return new FindLeaders.Reply(
+                    onlyReadable(keys, terms, 0L), leaders == null ? null : onlyReadable(keys, leaders, 0));
         }
         return reply;
+    }
+
+    private <T> List<T> onlyReadable(List<Key> keys, List<T> answers, T blank) {
+        return IntStream.range(0, keys.size())
+                .mapToObj(i -> readable.contains(keys.get(i)) ? answers.get(i) : blank)
+                .toList();
     }
 
     static StillframeException screen(Throwable failure) {

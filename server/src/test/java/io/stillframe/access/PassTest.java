@@ -80,10 +80,11 @@ class PassTest {
     void nothingIsToldOfTheRangeOfAnotherKey() {
         assertThat(serve(new Request.Time(OTHER), () -> new Response.Done(1, RANGE)))
                 .isEqualTo(new Response.Done(5, Span.ALL.withStart(Key.of("m0"))));
-        Supplier<CompletableFuture<?>> terms = () -> completedFuture(new FindLeaders.Reply(List.of(3L, 4L)));
+        Supplier<CompletableFuture<?>> terms =
+                () -> completedFuture(new FindLeaders.Reply(List.of(3L, 4L), List.of(1, 2)));
         assertThat(pass.call(new FindLeaders(List.of(OWN, OTHER)), Role.READ, 1, terms)
                         .resultNow())
-                .isEqualTo(new FindLeaders.Reply(List.of(3L, 0L)));
+                .isEqualTo(new FindLeaders.Reply(List.of(3L, 0L), List.of(1, 0)));
     }
 
     @Test
