@@ -122,6 +122,7 @@ final class ChangeReader {
     }
 
     private static Ready inViewOfRestores(Stretch stretch, SealedData.Closures closures, long to) {
+        closures.periods().stream().filter(ClosedPeriod::lost).forEach(lost -> requireOutside(lost, stretch, to));
         Span open = stretch.span().intersect(closures.span());
         for (ClosedPeriod period : closures.periods()) {
             if (period.contains(to) && period.span().contains(open.start())) {
@@ -131,6 +132,19 @@ final class ChangeReader {
             }
         }
         return new Unread(stretch, open, closures.periods());
+    }
+
+    /**
+     * A consumer inside the period may have been given versions that are lost, or lack some. No pass takes one there after
+     * the repair, but for the key that it is in the middle of. Only a period from time 0 can end before the repair.
+     */
+    private static void requireOutside(ClosedPeriod lost, Stretch stretch, long to) {
+        boolean passesThrough = stretch.begun() && lost.since() > 0 && to >= lost.until();
+        if (lost.span().overlaps(stretch.span()) && lost.contains(stretch.from()) && !passesThrough) {
+            throw new StillframeException(ErrorCode.TOOOLD, """
+                    the feed is at %d, and `range repair` may have lost writes of that time in the keys %s. Scan the \
+                    keys and start a feed from the scan's time, which must be %d or later""".formatted(stretch.from(), lost.span(), lost.until()));
+        }
     }
 
     /** A consumer gets a short page rather than wait long, since its connection's later commands wait too. */

@@ -32,6 +32,9 @@ final class FeedCursor {
     /** Where the pass goes on. Null between passes. */
     private @Nullable Key position;
 
+    /** Whether this pass has given some versions of the key at its position. */
+    private boolean begun;
+
     /** How many ranges are likely to fill a page. Only speed depends on it. */
     int reach = FIRST_REACH;
 
@@ -58,11 +61,13 @@ final class FeedCursor {
         long to = in.readLong();
         long reach = in.readVarint();
         Key position = in.readBoolean() ? Key.of(in.readBytes()) : null;
+        boolean begun = position != null && in.readBoolean();
         FeedCursor cursor = new FeedCursor(Frontier.read(in, span), to);
         if ((position != null && !span.contains(position)) || cursor.frontier.highest() > to) {
             throw damaged();
         }
         cursor.position = position;
+        cursor.begun = begun;
         cursor.reach = Math.clamp(reach, 1, PageDraft.REACH_MAX);
         return cursor;
     }
@@ -76,7 +81,7 @@ final class FeedCursor {
                 .writeVarint(reach)
                 .writeBoolean(position != null);
         if (position != null) {
-            out.writeBytes(position.bytes());
+            out.writeBytes(position.bytes()).writeBoolean(begun);
         }
         frontier.write(out);
         byte[] contents = out.toBytes();
@@ -96,10 +101,16 @@ final class FeedCursor {
         return position;
     }
 
+    /** See {@link Stretch#begun}. */
+    boolean hasBegun(Span keys) {
+        return begun && position != null && keys.equals(new Span(position, position.next()));
+    }
+
     /** Does nothing unless time has moved on since the last pass. */
     void beginPass(long now) {
         if (now > to) {
             to = now;
+            begun = false;
             position = frontier.span().start();
         }
     }
@@ -112,6 +123,8 @@ final class FeedCursor {
             return;
         }
         Key key = resume.key();
+        begun = (begun && key.equals(position))
+                || resume.afterTimestamp() > frontier.stretchFrom(key).from();
         frontier.raise(keys.withEnd(key), to);
         frontier.raise(new Span(key, key.next()), Math.min(resume.afterTimestamp(), to));
         position = key;
@@ -129,6 +142,7 @@ final class FeedCursor {
     }
 
     private void movePast(Span keys) {
+        begun = false;
         position = keys.endsBefore(frontier.span()) ? keys.end() : null;
     }
 

@@ -60,7 +60,7 @@ final class Frontier {
     /** The keys from this one on that have its time. */
     Stretch stretchFrom(Key key) {
         Key next = times.higherKey(key);
-        return new Stretch(new Span(key, next == null ? span.end() : next), timeAt(key));
+        return new Stretch(new Span(key, next == null ? span.end() : next), timeAt(key), false);
     }
 
     /** The keys must lie within one stretch. */

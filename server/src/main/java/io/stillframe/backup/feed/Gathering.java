@@ -76,7 +76,7 @@ final class Gathering {
             while (route.range().span().contains(next)) {
                 Stretch whole = frontier.stretchFrom(next);
                 Span keys = whole.span().intersect(route.range().span());
-                add(node, new Stretch(keys, whole.from()));
+                add(node, new Stretch(keys, whole.from(), page.cursor.hasBegun(keys)));
                 if (!keys.endsBefore(frontier.span())) {
                     return null;
                 }

@@ -203,6 +203,7 @@ final class BuildingSite implements RepairPort.Site {
                 survivor != null,
                 saved.through() > sealedAt(),
                 traces);
+        heirs.forEach(heir -> Heirs.noteLoss(heir, founded));
         List<Version> rows =
                 new ArrayList<>(List.of(new Version(recordOf(ranges.getFirst().id()), 0, Json.toBytes(founded))));
         if (survivor != null) {

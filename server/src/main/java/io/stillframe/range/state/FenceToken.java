@@ -9,6 +9,9 @@ public final class FenceToken {
     /** Of the fence that a cluster is born with if it is to be restored. It shuts out only clients. */
     public static final long GATE = Long.MAX_VALUE;
 
+    /** Of the periods whose versions a repair may have lost. They shut out nobody, but tell change feeds. */
+    static final long LOSS = GATE - 1;
+
     private static final long JOB_MASK = 0xffff_ffffL;
 
     private FenceToken() {}

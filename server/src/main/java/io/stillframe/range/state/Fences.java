@@ -32,7 +32,9 @@ public final class Fences {
 
         boolean hides(long asOf, long reader) {
             boolean applies = job == FenceToken.GATE ? reader == Request.NO_JOB : !FenceToken.isSameJob(job, reader);
-            return applies && (asOf == Request.LATEST ? stands() : since <= asOf && asOf < until);
+            return applies
+                    && job != FenceToken.LOSS
+                    && (asOf == Request.LATEST ? stands() : since <= asOf && asOf < until);
         }
     }
 
@@ -90,8 +92,12 @@ public final class Fences {
 
     public List<ClosedPeriod> periods() {
         return fences.stream()
-                .map(fence ->
-                        new ClosedPeriod(fence.span(), fence.since(), fence.until(), FenceToken.undoes(fence.job())))
+                .map(fence -> new ClosedPeriod(
+                        fence.span(),
+                        fence.since(),
+                        fence.until(),
+                        FenceToken.undoes(fence.job()),
+                        fence.job() == FenceToken.LOSS))
                 .toList();
     }
 

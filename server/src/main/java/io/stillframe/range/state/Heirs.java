@@ -8,6 +8,7 @@ import io.stillframe.range.hold.Holds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The first states of the ranges that a repair makes. */
@@ -59,10 +60,21 @@ public final class Heirs {
         return fences;
     }
 
+    /** Has the heir remember the periods of which it may lack versions. */
+    public static void noteLoss(RangeState heir, RepairPort.Founded founded) {
+        Span span = heir.shape.span();
+        List<Fences.Fence> periods = Stream.of(
+                        new Fences.Fence(FenceToken.LOSS, span, 0, founded.historyFrom()),
+                        new Fences.Fence(FenceToken.LOSS, span, founded.exactThrough() + 1, founded.openedAt()))
+                .filter(period -> period.since() < period.until())
+                .toList();
+        heir.shape = heir.shape.with(heir.shape.fences().plus(new Fences(periods)));
+    }
+
     /** The highest id of a job that has ever fenced the range, or 0. */
     public static long highestJobIn(RangeShape shape) {
         return shape.fences().all().stream()
-                .filter(fence -> fence.job() != FenceToken.GATE)
+                .filter(fence -> fence.job() != FenceToken.GATE && fence.job() != FenceToken.LOSS)
                 .mapToLong(fence -> FenceToken.jobOf(fence.job()))
                 .max()
                 .orElse(0);

@@ -1,0 +1,152 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.key;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.ChangePage;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class FeedInRepairTest {
+
+    private final Simulator simulator = new Simulator(Long.getLong("sim.seed", 1));
+    private TestCluster cluster;
+
+    @Test
+    void aFeedThatHasGivenALostWriteIsToldToScanAgain() {
+        form(3);
+        node(3).cutPower();
+        pass(3);
+        long start = now();
+        cluster.write(List.of(key(0)), 10);
+        ChangePage given = firstPage(start, 100);
+        assertThat(given.versions()).hasSize(1);
+        node(1).cutPower();
+        node(2).cutPower();
+        node(3).start();
+
+        repair(null, 1, 2);
+        pass(60);
+
+        assertThat(cluster.contents()).isEmpty();
+        assertRefused(() -> pageAfter(given));
+        long afterwards = now();
+        cluster.write(List.of(key(1)), 10);
+        assertThat(changesSince(afterwards)).extracting(Version::key).containsExactly(key(1));
+    }
+
+    @Test
+    void aFeedFromBeforeTheWindowGoesThroughItPageByPage() {
+        form(3);
+        long start = now();
+        for (int bytes = 1; bytes <= 5; bytes++) {
+            cluster.write(List.of(key(0)), bytes);
+        }
+        List<Version> written = changesSince(start);
+        for (int bytes = 6; bytes <= 9; bytes++) {
+            cluster.write(List.of(key(0)), bytes);
+        }
+        simulator.runFor(Duration.ofMillis(50));
+        cluster.nodes.forEach(TestNode::cutPower);
+        node(3).start();
+
+        RepairedSpan span = repair(null, 1, 2);
+
+        assertThat(changesSince(Math.min(start, span.exactThrough())))
+                .hasSize(9)
+                .containsAll(written)
+                .filteredOn(version -> version.timestamp() > span.exactThrough())
+                .hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void aFeedDoesNotSkipTheDeletesThatAFullBackupLeftOut() {
+        form(5);
+        cluster.until(
+                () -> {
+                    Stream.of(3, 4, 5).forEach(id -> cluster.call(new Admin.MoveLease(key(0), id)));
+                    return new Admin.ListRanges(key(0));
+                },
+                list -> list.ranges().getFirst().replicas().equals(List.of(3, 4, 5)));
+        cluster.write(List.of(key(0), key(1)), 10);
+        long beforeDelete = now();
+        cluster.write(List.of(key(0)), -1);
+        long full = cluster.completed(cluster.startFull()).asOf();
+        cluster.write(List.of(key(2)), 10);
+        cluster.completed(cluster.startIncremental());
+        Stream.of(3, 4, 5).forEach(id -> node(id).cutPower());
+
+        repair(TestCluster.URI, 3, 4, 5);
+
+        assertRefused(() -> changesSince(beforeDelete));
+        assertThat(changesSince(full)).extracting(Version::key).containsExactly(key(2));
+    }
+
+    private static void assertRefused(ThrowingCallable reading) {
+        assertThatThrownBy(reading)
+                .matches(failure -> Futures.codeOf(failure) == ErrorCode.TOOOLD)
+                .hasMessageContaining("range repair");
+    }
+
+    /** In pages of one version. */
+    private List<Version> changesSince(long from) {
+        long end = now();
+        ChangePage page = firstPage(from, 1);
+        List<Version> versions = new ArrayList<>(page.versions());
+        while (page.resolved() < end) {
+            page = pageAfter(page);
+            versions.addAll(page.versions());
+        }
+        return versions;
+    }
+
+    private ChangePage firstPage(long from, int limit) {
+        return cluster.await(() -> cluster.client.changes(Span.ALL, from, limit, Duration.ZERO));
+    }
+
+    private ChangePage pageAfter(ChangePage page) {
+        return cluster.await(() -> cluster.client.changes(Span.ALL, page.cursor(), 1, Duration.ZERO));
+    }
+
+    private RepairedSpan repair(@Nullable String from, Integer... lost) {
+        RepairRanges request = new RepairRanges(List.of(lost), from, null, false, false, true, false);
+        return cluster.until(() -> request, report -> report.waitingFor() == null)
+                .spans()
+                .getFirst();
+    }
+
+    private void form(int nodes) {
+        cluster = new TestCluster(simulator, "a", nodes, new MemoryDestination());
+        cluster.set("placement.balance", "off");
+    }
+
+    private TestNode node(int id) {
+        return cluster.nodes.stream()
+                .filter(node -> node.id() == id)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private long now() {
+        return cluster.await(cluster.client::now);
+    }
+
+    private void pass(int seconds) {
+        simulator.runFor(Duration.ofSeconds(seconds));
+    }
+}
