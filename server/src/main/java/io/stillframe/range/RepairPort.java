@@ -76,8 +76,12 @@ public interface RepairPort {
     /** A period in which some keys cannot be read. It includes {@code since}, but not {@code until}. */
     record Closed(Span span, long since, long until) {}
 
-    /** A restore that has been given up, and must find its keys closed. */
-    record Undoing(long job, Span span) {}
+    /**
+     * A restore that has been given up.
+     *
+     * @param done whether it has undone its work, which a survivor may have missed. If not, it must find its keys closed
+     */
+    record Undoing(long job, Span span, boolean done) {}
 
     /**
      * What the versions that were added to a site amount to.
@@ -109,6 +113,12 @@ public interface RepairPort {
 
         /** It has every version up to this timestamp. That is 0 unless it stands on a replica's rows. */
         long sealedAt();
+
+        /**
+         * False if the survivor has rows of a restore that was undone since, and cannot be rid of them so that it agrees
+         * with backups up to the time.
+         */
+        boolean mayBeUsed(List<Undoing> restores, long through);
 
         /**
          * Takes the next versions of a backup. Backups come oldest first.

@@ -41,11 +41,11 @@ public record JobsInRepair(Coordinator coordinator) {
         });
     }
 
-    /** The restores that are undoing their work in the spans. */
+    /** The restores that are undoing their work in the spans, or have undone it. */
     public List<RepairPort.Undoing> undoingIn(List<Span> spans) {
-        return restoresOf(spans)
-                .filter(job -> job.phase() == Phase.ERASING)
-                .map(job -> new RepairPort.Undoing(job.id(), job.order().span()))
+        return coordinator.all().stream()
+                .filter(job -> restores(job, spans) && !job.phase().isSteerable() && !job.succeeds())
+                .map(job -> new RepairPort.Undoing(job.id(), job.order().span(), job.phase() != Phase.ERASING))
                 .toList();
     }
 
@@ -77,8 +77,11 @@ public record JobsInRepair(Coordinator coordinator) {
     }
 
     private Stream<Job> restoresOf(List<Span> spans) {
-        return coordinator.unfinished().stream()
-                .filter(job -> job.plan() instanceof RestorePlan
-                        && spans.stream().anyMatch(job.order().span()::overlaps));
+        return coordinator.unfinished().stream().filter(job -> restores(job, spans));
+    }
+
+    private static boolean restores(Job job, List<Span> spans) {
+        return job.plan() instanceof RestorePlan
+                && spans.stream().anyMatch(job.order().span()::overlaps);
     }
 }

@@ -122,6 +122,10 @@ final class Builder {
 
         private CompletableFuture<Founded> onSurvivor(Site site) {
             long through = order.supply().through();
+            if (!site.mayBeUsed(order.restores(), through)) {
+                site.abandon();
+                return anew();
+            }
             if (site.sealedAt() >= through) {
                 return finish(site, completedFuture(new Saved(0, through, List.of())));
             }

@@ -10,6 +10,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.Closed;
 import io.stillframe.range.RepairPort.Founded;
@@ -100,6 +101,30 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     @Override
+    public boolean mayBeUsed(List<Undoing> restores, long through) {
+        return undone(restores, false).stream()
+                .allMatch(period ->
+                        through <= sealedAt() && period.since() >= shop.store().gcThreshold());
+    }
+
+    private List<ClosedPeriod> undone(List<Undoing> restores, boolean withTail) {
+        return survivor == null ? List.of() : Heirs.undoneIn(survivor.remains().state(withTail), restores);
+    }
+
+    /** Drops the rows of undone restores from the tail, and covers those in the store with what they replaced. */
+    private CompletableFuture<Void> takeBack(List<ClosedPeriod> undone) {
+        CompletableFuture<Void> done = CompletableFuture.allOf();
+        for (ClosedPeriod period : undone) {
+            unmatched.removeIf(period::hasUndone);
+            matched.removeIf(period::hasUndone);
+            Reversal reversal = new Reversal(
+                    shop, period, requireNonNull(survivor).remains().appliedAt());
+            done = done.thenCompose(_ -> reversal.run());
+        }
+        return done;
+    }
+
+    @Override
     public CompletableFuture<Void> add(List<Version> versions, long reached) {
         return shop.read(() -> toStore(versions, reached)).thenCompose(news -> {
             List<Version> mark =
@@ -145,6 +170,7 @@ final class BuildingSite implements RepairPort.Site {
             return Futures.delay(
                             shop.node().loop(),
                             Duration.ofNanos(Math.clamp(retriesNanos, 0, Limits.RETRY_WINDOW_NANOS)))
+                    .thenCompose(_ -> takeBack(undone(restores, withTail)))
                     .thenCompose(_ -> shop.read(() -> lastVersions(withTail)))
                     .thenCompose(versions -> open(saved, restores, withTail, versions));
         });

@@ -3,6 +3,7 @@ package io.stillframe.range.state;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
+import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.hold.Holds;
 import java.util.ArrayList;
@@ -46,14 +47,17 @@ public final class Heirs {
         List<Fences.Fence> all = new ArrayList<>();
         for (Fences.Fence fence : former.all()) {
             boolean stays = !fence.stands()
-                    || restores.stream().anyMatch(restore -> FenceToken.isSameJob(restore.job(), fence.job()));
-            all.add(stays ? fence : new Fences.Fence(fence.job(), fence.span(), fence.since(), now));
+                    || restores.stream()
+                            .anyMatch(restore -> !restore.done() && FenceToken.isSameJob(restore.job(), fence.job()));
+            long token = isUndone(fence, restores) ? FenceToken.ofUndoing(FenceToken.jobOf(fence.job())) : fence.job();
+            all.add(stays ? fence : new Fences.Fence(token, fence.span(), fence.since(), now));
         }
         closed.forEach(
                 period -> all.add(new Fences.Fence(FenceToken.GATE, period.span(), period.since(), period.until())));
         all.add(new Fences.Fence(FenceToken.GATE, Span.ALL, now, now));
         Fences fences = new Fences(all);
-        for (RepairPort.Undoing restore : restores) {
+        for (RepairPort.Undoing restore :
+                restores.stream().filter(one -> !one.done()).toList()) {
             fences = Objects.requireNonNullElse(
                     fences.raise(FenceToken.ofUndoing(restore.job()), restore.span(), now), fences);
         }
@@ -69,6 +73,19 @@ public final class Heirs {
                 .filter(period -> period.since() < period.until())
                 .toList();
         heir.shape = heir.shape.with(heir.shape.fences().plus(new Fences(periods)));
+    }
+
+    /** Where and since when the state has the rows of restores whose undoing it has missed. */
+    public static List<ClosedPeriod> undoneIn(RangeState state, List<RepairPort.Undoing> restores) {
+        return state.shape.fences().all().stream()
+                .filter(fence -> fence.stands() && isUndone(fence, restores))
+                .map(fence -> new ClosedPeriod(fence.span(), fence.since(), fence.until(), true, false))
+                .toList();
+    }
+
+    private static boolean isUndone(Fences.Fence fence, List<RepairPort.Undoing> restores) {
+        return restores.stream()
+                .anyMatch(restore -> restore.done() && FenceToken.isSameJob(restore.job(), fence.job()));
     }
 
     /** The highest id of a job that has ever fenced the range, or 0. */
