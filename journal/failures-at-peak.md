@@ -47,16 +47,19 @@ By the code, the rule needs all four peers of a node that has four. So beside on
 
 ## All four targets are still missed
 
-These are single runs on nodes of two cores, with a profiler, on a machine so busy that write p99 was 15 to 90 ms before the faults. They were not alternated with 0.6.0, and the load was not set from a measured peak.
+These are single runs on nodes of two cores, most with a profiler, on a machine so busy that write p99 was 15 to 90 ms before the faults. They were not alternated with 0.6.0, and the load was not set from a measured peak.
 
 | Fault | Build | Result |
 |---|---|---|
 | Zone lost | Before these changes | No error. Each second's write p99: 61, 1303, 1835, 188, 87, 38 ms, and up to 81 afterwards |
 | | With the least inlining | No error. 50, 1442, 62, 48 ms, and up to 91 afterwards |
+| | All changes | No error. 74, 1581, 1196, 22, 48 ms, and up to 64 afterwards, as before the fault |
 | It returns after 20 s | Before | Worst second 428 ms, whole after 19 s |
 | | With the least inlining | 178 ms, whole after 16 s |
+| It returns after 40 s | All changes | 126 ms, whole after 21 s |
 | A node is starved | All changes | No error. 97, 1434, 1483, 3424, 3555, 1028, 216 ms, and up to 369 afterwards |
 | All restart | All but the routes in bulk | First answers 9 s after the kill, `status` after 17 s, and p99 near 55 ms 10 s after that. Over 200,000 errors |
+| | All changes | The backlog is gone 11 s after `status` answers. Over 240,000 errors |
 
 Next to try: after a restart the metadata group leads five seconds later than the first ranges serve. By the code, it takes its turn among all ranges in the replay, and reads its rows on a background thread.
 
