@@ -40,7 +40,7 @@ Several would have changed the order of layers, on which every read rests.
 
 **The target of 550,000 puts on eight cores, and more on sixteen, is not shown.** The best run had 505,000 on eight, and sixteen did no better.
 
-All rows are single runs of `bench/scale-up --dir /dev/shm`, five or six seconds each, with 1,024 requests in flight for each core unless stated. That is too short
+All figures are single runs of `bench/scale-up --dir /dev/shm`, five or six seconds each, with 1,024 requests in flight for each core unless stated. That is too short
 for compaction to count: with three nodes at 410,000 its one thread was already 87% busy.
 
 | Machine | Version | Cores | Puts a second | CPU for each, µs |
@@ -49,6 +49,8 @@ for compaction to count: with three nodes at 410,000 its one thread was already 
 | | Three loops (70237fa7) | 8 | 315,000; 254,000 while profiled | 14.1; 17.1 |
 | | With records encoded by the log's writer (55427cc5) and answers in batches (5ce6fc19), but one loop, profiled | 7 | 259,000 | 11.6 |
 | | The same with two loops, profiled | 6 | 336,000 | 12.1 |
+| The same, with 3,072 in flight for each core. The versions ran in turn, twice | 0.6.0 | 8 | 144,000; 148,000 | 16.7; 19.3 |
+| | e0d7b88b | 8 | 263,000; 306,000 | 12.1; 9.5 |
 | 32 quiet cores, but a generator with too few threads | Loops alone, profiled | 8 | 304,000 | 11.3 |
 | | | 16 | 341,000 | 21.8 |
 | | | 3 × 8 | 410,000 | 26.0 |
@@ -71,6 +73,8 @@ for compaction to count: with three nodes at 410,000 its one thread was already 
 At 505,000 the node used 6.3 of its eight cores: 1.7 in range loops, 1.5 in network loops, 1.1 in writers, 0.7 in flushing and 0.3 in the log. No thread was
 full. So the rate follows the requests in flight, and eight full cores would give about 640,000. In the profiles, reading the steady clock takes 5 to 8%, and most other hot spots are a thread's first touch of a request.
 
+In the runs of e0d7b88b the node used only three cores, and its threads waited for a core as long as they ran. The network loops of 0.6.0 did so too. We did not find out why.
+
 ### Small nodes
 
 Up to four cores, a node has one plain loop and no strands. Only the batches of answers and the log's encoding are new there. One pair of runs of
@@ -89,7 +93,7 @@ beside a backup was not measured, and nor were large values or scans. The target
 
 | Check | Result |
 |---|---|
-| Seeds with one to four loops a node | 1,070 passed, over the eleven scenarios with whole nodes. So did 3,000 each of `raft`, `log` and `checkpoints`, which have one loop |
+| Seeds with one to four loops a node | 1,390 passed, over the eleven scenarios with whole nodes. So did 3,000 each of `raft`, `log` and `checkpoints`, which have one loop |
 | `SeveralLoopsTest`, on real threads | It fails within seconds without the outbox's lock, the journal's claims or the barrier's wait. Without the log's lock it had not ended after 40 s |
 | The fault test with three loops a node, twice for 240 s | Passed. It had no partitions or power cuts |
 | The same as an upgrade from 0.6.0, with five times the usual background traffic | Failed. No answer was wrong, but two backups of that traffic at the test's 1 MiB/s outlasted its wait, and ended some 20 s later |
