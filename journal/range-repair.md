@@ -82,3 +82,9 @@ nothing was lost, since the dead ranges still had leases. It now looks only afte
 Of the first 360 seeds, eleven stalled, nearly all in ranges that had kept their majority. A rebooted node waited for a lost
 node's word, or a restarted leader could not copy a state that only a lost node could have confirmed. The metadata group could be among them, so the repair could not even
 plan. It now ends both waits first.
+
+## What a review found
+
+- A survivor that had missed a split stored its queued increments even for keys outside the dead span.
+- A load that was interrupted, and repeated `--without-backup`, was reported as the survivor alone. Refusing would leave no way out when the backup is
+  gone, so it is reported as both, and waits for the retries to end.

@@ -162,6 +162,10 @@ final class BuildingSite implements RepairPort.Site {
     @Override
     public CompletableFuture<Founded> found(Saved saved, List<Undoing> restores) {
         return shop.onLoop(() -> {
+            if (resumed && saved.through() == 0) {
+                // Without the backups, nothing says how recent the earlier attempt's versions are.
+                newestAdded = shop.clock().now();
+            }
             boolean withTail =
                     !overtaken && unmatched.stream().allMatch(version -> version.timestamp() > saved.through());
             long retriesNanos = withTail
@@ -189,10 +193,14 @@ final class BuildingSite implements RepairPort.Site {
         } else if (survivor != null && outdatesHolds(withTail)) {
             Map<Key, Version> newest = new HashMap<>();
             versions.forEach(version -> newest.put(version.key(), version));
-            versions.addAll(survivor.remains()
+            survivor
+                    .remains()
                     .state(false)
                     .peekAtHolds()
-                    .queuedVersions(key -> newest.computeIfAbsent(key, shop.store()::latest)));
+                    .queuedVersions(key -> newest.computeIfAbsent(key, shop.store()::latest))
+                    .stream()
+                    .filter(version -> holds(version.key()))
+                    .forEach(versions::add);
         }
         return versions;
     }
@@ -227,7 +235,7 @@ final class BuildingSite implements RepairPort.Site {
                 Math.max(sealedAt(), saved.through()),
                 openedAt,
                 survivor != null,
-                saved.through() > sealedAt(),
+                resumed || saved.through() > sealedAt(),
                 traces);
         heirs.forEach(heir -> Heirs.noteLoss(heir, founded));
         List<Version> rows =
