@@ -312,6 +312,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [`put KEY -hello` exited with 0 and wrote nothing](put-of-a-dash-h-value-exits-0-unwritten.md)
 - [One seed sometimes gave another run](same-seed-gives-another-run.md)
 - [Copies of a split's left half erased the last keys of its right half](copy-of-a-left-half-erases-the-right-half.md)
+- [A repair erased the log of a healthy range's voter](repair-erases-the-log-of-a-healthy-ranges-voter.md)
+- [A repair cut a survivor's tail after 16 MiB of versions](repair-cuts-a-tail-of-large-versions.md)
 - [A node whose old address passed to a peer was taken for lost](node-whose-address-a-peer-took-counts-as-lost.md)
 - [An original that no peer reached kept replacing cluster time](unreachable-original-keeps-replacing-cluster-time.md)
 - [A copy of a disk and its original each kept their own cluster time](a-copy-and-its-original-keep-two-times.md)

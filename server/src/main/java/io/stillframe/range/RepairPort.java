@@ -144,8 +144,8 @@ public interface RepairPort {
     /** An empty site. The replicas in its way are deleted. */
     CompletableFuture<Site> buildAnew(List<RangeDescriptor> ranges);
 
-    /** Deletes the replica, if it still has this descriptor. */
-    void retire(RangeDescriptor range);
+    /** Has the replica, if it still has this descriptor, give up its data, and its claim to the keys from this one on. */
+    void retire(RangeDescriptor range, Key from);
 
     /**
      * Makes this node the metadata group's only voter, on its own rows and log if it has any.

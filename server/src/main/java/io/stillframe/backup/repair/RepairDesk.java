@@ -17,6 +17,7 @@ import io.stillframe.meta.leader.Refounding;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
@@ -43,7 +44,7 @@ public final class RepairDesk {
     /** Even destroyed nodes get this long: their promises lapse, and the tries that have their votes end. */
     private static final Duration SETTLING = Duration.ofSeconds(5);
 
-    record RetireReplica(RangeDescriptor range) implements Call<Call.Ok> {}
+    record RetireReplica(RangeDescriptor range, Key from) implements Call<Call.Ok> {}
 
     /** See {@link RepairPort#refoundMeta}. */
     record RefoundMetadata(long formerGeneration, long epoch, ClusterView view, long highestRangeId, long highestJobId)
@@ -68,7 +69,7 @@ public final class RepairDesk {
         cluster.handle(Builder.BuildRanges.class, Role.NODE, new Builder(cluster, port, archives)::build);
         cluster.handle(RefoundMetadata.class, Role.NODE, desk::refoundHere);
         cluster.handle(RetireReplica.class, Role.NODE, call -> {
-            port.retire(call.range());
+            port.retire(call.range(), call.from());
             return completedFuture(new Call.Ok());
         });
     }

@@ -19,6 +19,7 @@ import io.stillframe.range.RepairPort.Remnant;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -177,12 +178,17 @@ final class RepairLeader {
                 rebuilds.all().stream().flatMap(row -> row.ranges().stream()).toList();
         for (Remnant remnant : diagnosis.ofKeys()) {
             RangeDescriptor old = remnant.range();
-            if (!request.dryRun()
-                    && !diagnosis.lives(remnant)
-                    && made.stream()
-                            .anyMatch(range -> range.generation() > old.generation()
-                                    && range.span().overlaps(old.span()))) {
-                term.cluster().call(remnant.node(), new RepairDesk.RetireReplica(old), RepairDesk.CALL_TIMEOUT);
+            if (!request.dryRun() && !diagnosis.lives(remnant)) {
+                made.stream()
+                        .filter(range -> range.generation() > old.generation()
+                                && range.span().overlaps(old.span()))
+                        .map(range -> range.span().start())
+                        .min(Comparator.naturalOrder())
+                        .ifPresent(from -> term.cluster()
+                                .call(
+                                        remnant.node(),
+                                        new RepairDesk.RetireReplica(old, from),
+                                        RepairDesk.CALL_TIMEOUT));
             }
         }
         return report(request, "the ranges to be copied and to serve");

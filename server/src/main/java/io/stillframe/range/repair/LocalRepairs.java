@@ -3,6 +3,7 @@ package io.stillframe.range.repair;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -16,7 +17,6 @@ import io.stillframe.range.state.LogPosition;
 import io.stillframe.range.state.MetaRows;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.Remains;
-import io.stillframe.range.state.Tombstone;
 import io.stillframe.range.state.Trust;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Store;
@@ -130,25 +130,24 @@ public final class LocalRepairs implements RepairPort {
                     .distinct()
                     .toList();
             inTheWay.forEach(shop::requireQuiet);
-            inTheWay.forEach(this::delete);
+            for (RangeDescriptor range : ranges) {
+                replicas.overlapping(range)
+                        .forEach(replica ->
+                                shop.lifecycle().giveWay(replica, range.span().start()));
+            }
             ranges.forEach(range -> shop.lifecycle().hollow(range).hold());
             return shop.write(_ -> {}).thenApply(_ -> BuildingSite.empty(shop, ranges));
         });
     }
 
     @Override
-    public void retire(RangeDescriptor range) {
+    public void retire(RangeDescriptor range, Key from) {
         shop.node().loop().execute(() -> {
             Replica replica = replicas.get(range.id());
             if (replica != null && replica.descriptor().equals(range) && replica.isQuiet()) {
-                delete(replica);
+                shop.lifecycle().giveWay(replica, from);
             }
         });
-    }
-
-    /** A replica that missed a split may belong to a range that lives on, so a later generation may come back. */
-    private void delete(Replica replica) {
-        shop.lifecycle().destroy(replica, Tombstone.at(replica.shape().generation()));
     }
 
     @Override

@@ -2,8 +2,10 @@
  * One node's part in making new ranges over spans whose majority is lost. The range loop owns all state here.
  *
  * <ul>
- *   <li>A survivor's rows pass to the new ranges in one batch, which also buries the old range and stores how they
+ *   <li>A survivor's rows pass to the new ranges in one batch, which also ends the old replica and stores how they
  *       began. Until then the old replica is whole, and afterwards a repeated order finds that record.
+ *   <li>An old replica loses its log only if a new range takes its start. Otherwise its range may have split and live
+ *       on, and may count on what it acknowledged. It stays, hollow, over the keys before the new ranges.
  *   <li>A backup outranks the uncommitted tail of a log. The tail counts only if the two agree on every version up to
  *       the backup's time.
  *   <li>A new range serves nothing, and is copied nowhere, until it is on disk.

@@ -2,6 +2,7 @@ package io.stillframe.range.reshape;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.Leadership;
@@ -229,23 +230,60 @@ public final class Lifecycle implements Applier.Listener {
     public List<Replica> succeed(
             @Nullable Replica former, List<RangeState> heirs, List<Version> versions, List<Version> rows) {
         if (former == null) {
-            writer.run(stored -> stored.succeed(null, Tombstone.NONE, heirs, versions, rows), () -> {});
+            writer.run(stored -> stored.succeed(null, null, Tombstone.NONE, heirs, versions, rows), () -> {});
             return heirs.stream()
                     .map(heir -> requireNonNull(replicas.get(heir.shape().id())))
                     .toList();
         }
         RangeState state = former.state();
         Tombstone tombstone = Tombstone.at(former.shape().generation()).withVoteOf(former.log);
-        former.close();
-        writer.run(
-                stored -> stored.succeed(state, tombstone, heirs, versions, rows),
-                () -> tombstones.onWritten(former.id, tombstone));
-        forget(former);
+        RangeDescriptor kept = partBefore(heirs.getFirst().shape().span().start(), former.descriptor());
+        if (kept == null) {
+            former.close();
+            writer.run(
+                    stored -> stored.succeed(state, null, tombstone, heirs, versions, rows),
+                    () -> tombstones.onWritten(former.id, tombstone));
+            forget(former);
+        } else {
+            RangeState rest = RangeState.hollow(kept);
+            former.letGo();
+            former.replaceState(rest);
+            writer.run(stored -> stored.succeed(state, rest, Tombstone.NONE, heirs, versions, rows), () -> {});
+            former.raft.doubtLeader();
+            node.listener().onRangeChanged(former.id);
+        }
         List<Replica> hollow = heirs.stream()
                 .map(heir -> open(RangeState.hollow(heir.shape().descriptor())))
                 .toList();
         hollow.forEach(Replica::hold);
         return hollow;
+    }
+
+    /** Deletes a quiet replica's data, and frees its keys from this one on for a range that a repair makes. */
+    public void giveWay(Replica replica, Key from) {
+        RangeDescriptor kept = partBefore(from, replica.descriptor());
+        if (kept == null) {
+            destroy(replica, Tombstone.at(replica.shape().generation()));
+        } else {
+            hollow(kept).raft.doubtLeader();
+            node.listener().onRangeChanged(replica.id);
+        }
+    }
+
+    /**
+     * What a replica still claims once a repair has taken its keys from this one on, or null for nothing. While it has
+     * its start, it may only have missed a split of a range that lives, and that needs its log.
+     */
+    private static @Nullable RangeDescriptor partBefore(Key key, RangeDescriptor range) {
+        return range.span().start().isBefore(key)
+                ? new RangeDescriptor(
+                        range.id(),
+                        range.generation(),
+                        range.span().withEnd(key),
+                        range.voters(),
+                        range.learners(),
+                        range.pinned())
+                : null;
     }
 
     /** Gives a held, hollow replica the state of a copy that is on disk. */

@@ -268,9 +268,14 @@ public final class RangeStore {
         });
     }
 
-    /** Gives a replica's keys to its heirs, which are in key order, and deletes those that none of them has. */
+    /**
+     * Gives a replica's keys to its heirs, which are in key order, and deletes those that none of them has.
+     *
+     * @param rest the hollow state that the replica goes on with, or null to bury it
+     */
     public void succeed(
             @Nullable RangeState former,
+            @Nullable RangeState rest,
             Tombstone tombstone,
             List<RangeState> heirs,
             List<Version> versions,
@@ -278,7 +283,12 @@ public final class RangeStore {
         commit((batch, page) -> {
             if (former != null && former.shape.descriptor().holdsKeys()) {
                 clearAllBut(heirs, former.shape.span(), batch);
-                bury(former, tombstone, batch, page);
+                if (rest == null) {
+                    bury(former, tombstone, batch, page);
+                } else {
+                    page.forget(former);
+                    page.save(rest);
+                }
             } else if (former != null) {
                 page.forget(former);
             }

@@ -34,9 +34,11 @@ public final class Remains {
         List<Entry> usable = entries.stream()
                 .takeWhile(entry -> !ended && standsAlone(entry))
                 .toList();
-        if (!usable.isEmpty()) {
+        // An applier stops once it has written a batch's worth of versions, but never before its first entry.
+        for (List<Entry> rest = usable; !rest.isEmpty(); ) {
             JournalPage unsaved = new JournalPage(1 << 10);
-            new EntryApplier(new ApplyTask(ahead, usable, null), tail, unsaved, new ReplyRoom(1)).run();
+            Applied applied = new EntryApplier(new ApplyTask(ahead, rest, null), tail, unsaved, new ReplyRoom(1)).run();
+            rest = rest.subList(applied.outcomes().size(), rest.size());
         }
         ended = usable.size() < entries.size();
         return !ended;
