@@ -88,3 +88,13 @@ plan. It now ends both waits first.
 - A survivor that had missed a split stored its queued increments even for keys outside the dead span.
 - A load that was interrupted, and repeated `--without-backup`, was reported as the survivor alone. Refusing would leave no way out when the backup is
   gone, so it is reported as both, and waits for the retries to end.
+
+## Open
+
+Two seeds failed on a build from just before the landing. The numbers may not replay on later code.
+
+- Seed 2842: a range kept two of its three voters, and both lost power, 12 s apart. It elected no leader in 170 s, though neither still awaited a node, and the
+  repair waited for it all that time. The cause is unknown.
+- Seed 2058: after the lost nodes had returned, one scan took 2.2 s, and so outlived a retention of 2 s. Why it was slow is unknown.
+
+The drill with seven nodes and 5 GB has no result yet, and the planted bugs have not been run.
