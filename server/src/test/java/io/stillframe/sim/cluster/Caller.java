@@ -50,6 +50,7 @@ final class Caller {
     private Runnable afterEachAnswer = () -> {};
     private long newestSeen;
     private int outstanding;
+    private int scans;
 
     Caller(World world, String name, Duration timeout) {
         simulator = world.simulator();
@@ -146,7 +147,7 @@ final class Caller {
     void scan(Span span, long asOf, int limit) {
         LongConsumer chosen = asOf == Request.LATEST ? history.beginNow("A scan", span) : _ -> {};
         // A node of the previous release cannot scan in reverse.
-        Direction direction = upgrades || limit % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
+        Direction direction = upgrades || scans++ % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
         track("scans", client.scan(span, asOf, limit, direction), true, page -> {
             chosen.accept(page.timestamp());
             history.scanned(direction.arrange(page.rows()), direction.covered(span, page.resume()), page.timestamp());
