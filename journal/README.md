@@ -63,6 +63,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Noticing a disk that was rolled back in place](old-disks.md) | Evidence that lies outside the disk |
 | [Ending the needless waits after a reboot](reboots.md) | Rejoining safely while a peer is dead |
 | [One machine stays off after a power cut](one-machine-stays-off.md) | Replacing cluster time without it |
+| [Failures at peak](failures-at-peak.md) | A lost zone, a returning node and a restart of all, under load |
 | [Comparing replicas](replica-audit.md) | Finding a replica that differs |
 | [One gate for upgrades](one-gate.md) | Refusing old nodes, and one check for all that is new |
 | [Formats of log entries and receipts](log-formats.md) | Tagged fields, apart from the wire |
