@@ -45,7 +45,21 @@ It decided after about 2.3 and 1.8 s in two runs, against 3.4 s in one before.
 
 By the code, the rule needs all four peers of a node that has four. So beside one dead node, or a second starved one, such a node keeps its leases.
 
-## All four targets are still missed
+## Against 0.6.0
+
+Three nodes of three cores at 70,000 operations a second, on a quiet machine, alternately with 0.6.0. Both had the new client. Each cell has three runs, and the host withheld some CPU in the first.
+
+| Fault | Figure | 0.6.0 | Now | Target |
+|---|---|---|---|---|
+| Zone lost | Normal after, s. No run had errors | 2.2, 1.0, 1.3 | 1.6, 0.8, 1.5 | Met by both |
+| It returns | Worst second's write p99, ms | 178, 36, 66 | 53, 29, 30 | Missed once |
+| A node is starved | Normal after, s | 8.4, over 10, 7.5 | 3.3, 2.2, 5.2 | Missed once, with 18,283 errors |
+| All restart | Normal after `status` answers, s | 10.5, 0.9, 3.6 | 1.4, 1.8, 2.3 | Met |
+
+This is milder than the targets' terms. The load was not set from a measured peak, and is probably under 60%. The zone was away for 12 s, not 40, and was whole after 12 to 14 s.
+`status` answered 11 to 12 s after the kill, and runs with a restart had 260,000 to 301,000 errors, against 309,000 to 511,000 with 0.6.0.
+
+## On smaller, crowded nodes all four targets are missed
 
 These are single runs on nodes of two cores, most with a profiler, on a machine so busy that write p99 was 15 to 90 ms before the faults. They were not alternated with 0.6.0, and the load was not set from a measured peak.
 
