@@ -38,9 +38,10 @@ Several would have changed the order of layers, on which every read rests.
 
 ## Measurements
 
-**The target of 550,000 puts on eight cores, and more on sixteen, is not shown.** The best run had 505,000 on eight, and sixteen did no better.
+**The target of 550,000 puts on eight cores was met in two of three short runs. Sixteen cores add only 1 to 15%.** Those runs were of 76bacf06 on a quiet machine, and are in
+[the manual](../docs/performance.md#a-nodes-peak-of-puts). A time limit cut each run of 0.6.0 short on sixteen cores, where two first windows had 228,000 and 223,000.
 
-All figures are single runs of `bench/scale-up --dir /dev/shm`, five or six seconds each, with 1,024 requests in flight for each core unless stated. That is too short
+The earlier figures below are single runs of `bench/scale-up --dir /dev/shm`, five or six seconds each, with 1,024 requests in flight for each core unless stated. That is too short
 for compaction to count: with three nodes at 410,000 its one thread was already 87% busy.
 
 | Machine | Version | Cores | Puts a second | CPU for each, µs |
@@ -96,6 +97,7 @@ beside a backup was not measured, and nor were large values or scans. The target
 | Seeds with one to four loops a node | 1,390 passed, over the eleven scenarios with whole nodes. So did 3,000 each of `raft`, `log` and `checkpoints`, which have one loop |
 | `SeveralLoopsTest`, on real threads | It fails within seconds without the outbox's lock, the journal's claims or the barrier's wait. Without the log's lock it had not ended after 40 s |
 | The fault test with three loops a node, twice for 240 s | Passed. It had no partitions or power cuts |
+| Its `overload` fault, by a tester, on six crowded cores | **Failed in all three runs** with `-XX:ActiveProcessorCount=8`, and passed once with 4. Requests got `UNKNOWN` and `UNAVAILABLE`. That flag adds other threads too, so the cause is open |
 | The same as an upgrade from 0.6.0, with five times the usual background traffic | Failed. No answer was wrong, but two backups of that traffic at the test's 1 MiB/s outlasted its wait, and ended some 20 s later |
 
 ## Wrong guesses
