@@ -43,11 +43,16 @@ public final class OutageScenario {
     }
 
     public void run() {
+        run(2);
+    }
+
+    /** With no originals, the missing machine has stayed off. */
+    void run(int originalsMax) {
         form();
         TestNode missing = nodes.getFirst();
         // The second shares "yonder" with the missing node, and the fourth shares no range with the second.
         List<TestNode> originals = Stream.of(nodes.get(1), nodes.get(3))
-                .limit(simulator.random().nextInt(3))
+                .limit(simulator.random().nextInt(originalsMax + 1))
                 .toList();
         List<TestNode> copies = originals.stream().map(this::addTwin).toList();
         simulator.count(originals.isEmpty() ? "machines that stay off" : "originals beyond a partition");

@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.sim.Simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -148,7 +149,14 @@ class TwinsTest {
 
     @Test
     void writesSoonGoOnInOrderWhetherOneMachineStaysOffOrServesWithOriginals() {
-        assertThat(LongStream.rangeClosed(1, 8).parallel().mapToObj(Scenario.OUTAGE::run))
+        Stream<Simulator> drawn = LongStream.rangeClosed(1, 8).mapToObj(Scenario.OUTAGE::run);
+        Stream<Simulator> stayingOff = LongStream.rangeClosed(1, 3).mapToObj(seed -> {
+            Simulator simulator = new Simulator(seed);
+            new OutageScenario(simulator).run(0);
+            return simulator;
+        });
+
+        assertThat(Stream.concat(drawn, stayingOff).parallel())
                 .flatMap(run -> run.counts().keySet())
                 .contains("machines that stay off", "originals beyond a partition");
     }
