@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import io.stillframe.sim.Simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.stillframe.range.clock.Timelines;
 import io.stillframe.sim.Scenario;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimNetwork;
+import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
