@@ -50,7 +50,8 @@ public final class AuditFile implements AuditLog, AutoCloseable {
     private final Map<String, Long> omitted = new TreeMap<>();
     private final Map<String, Long> refusalsPaidUntilNanos = new HashMap<>();
 
-    // These two belong to the thread.
+    // These three belong to the thread.
+    private boolean hasCheckedEnd;
     private ByteBuffer unwritten = ByteBuffer.allocate(0);
     private long countedNanos = System.nanoTime();
 
@@ -150,12 +151,27 @@ public final class AuditFile implements AuditLog, AutoCloseable {
         }
         var closedToOthers = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----"));
         try (FileChannel channel = FileChannel.open(file, Set.of(CREATE, APPEND), closedToOthers)) {
+            if (!hasCheckedEnd && endsInsideLine()) {
+                channel.write(US_ASCII.encode("\n"));
+            }
+            hasCheckedEnd = true;
             while (unwritten.hasRemaining()) {
                 channel.write(unwritten);
             }
             if (Files.isRegularFile(file)) {
                 channel.force(false);
             }
+        }
+    }
+
+    /** A power cut leaves it so, and so does a stop while the disk is full. */
+    private boolean endsInsideLine() throws IOException {
+        if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+            return false;
+        }
+        try (FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer last = ByteBuffer.allocate(1);
+            return channel.read(last, Math.max(0, channel.size() - 1)) == 1 && last.get(0) != '\n';
         }
     }
 

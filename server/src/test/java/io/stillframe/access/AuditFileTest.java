@@ -38,6 +38,20 @@ class AuditFileTest {
         assertThat(lines.get(1).at("/details/key").asText()).isEqualTo("a/b");
     }
 
+    @Test
+    void aLineThatWasCutShortSpoilsNoLaterOne() throws IOException {
+        Path file = Files.writeString(dir.resolve("log"), "{\"time\":");
+        for (String who : List.of("user:a", "user:b")) {
+            try (AuditFile log = new AuditFile(file)) {
+                log.record(AuditEvent.refusal(who, "here", "Get", "no"));
+            }
+        }
+
+        assertThat(parse(Files.readString(file).split("\n", 2)[1]))
+                .map(line -> line.get("who").asText())
+                .containsExactly("user:a", "user:b");
+    }
+
     /** Opening a pipe that nobody reads never returns. */
     @Test
     @Timeout(120)
