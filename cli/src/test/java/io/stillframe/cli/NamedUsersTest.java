@@ -39,6 +39,7 @@ import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Transaction;
+import redis.clients.jedis.params.ScanParams;
 
 /** Each user may read {@code b/} and write {@code d/} and {@code f/}. Ranges start at others' keys around those. */
 class NamedUsersTest {
@@ -118,6 +119,19 @@ class NamedUsersTest {
             assertThat(pipeline.syncAndReturnAll().toString())
                     .startsWith("[[1, 1], 1, ")
                     .contains("NOPERM");
+        }
+    }
+
+    @Test
+    void aScanCursorTellsNothingOfAKeyOutsideTheRights() throws IOException {
+        try (Jedis redis = redis(newUser("cursor"), "cursor")) {
+            admin.call(new UserCalls.SetUser("cursor", keys(""), keys(), false), PATIENCE);
+            String cursor = redis.scan("0", new ScanParams().count(3)).getCursor();
+            admin.call(new UserCalls.SetUser("cursor", keys("d/"), keys(), false), PATIENCE);
+
+            assertThatThrownBy(() -> redis.scan(cursor)).hasMessageContainingAll("NOPERM", Span.ALL.toString());
+            // An empty last page would tell that the cursor's key lies beyond the pattern.
+            assertForbidden(() -> redis.scan(cursor, new ScanParams().match("a*")));
         }
     }
 

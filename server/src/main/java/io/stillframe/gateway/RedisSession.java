@@ -119,7 +119,7 @@ final class RedisSession {
         } catch (StillframeException refusal) {
             // Nobody without rights keeps one of the node's connections.
             ended = pass.isVoid();
-            throw new Refusal(refusal.code() + " " + refusal.getMessage());
+            throw Refusal.of(refusal);
         }
     }
 
@@ -149,7 +149,7 @@ final class RedisSession {
             case GET -> StringCommands.get(arguments);
             case MGET -> StringCommands.mget(arguments);
             case EXISTS -> StringCommands.exists(arguments, transaction.isOpen());
-            case SCAN -> gateway.scanCommand().parse(arguments);
+            case SCAN -> gateway.scanCommand().parse(arguments, pass);
             case SET -> StringCommands.set(arguments);
             case SETNX -> StringCommands.setnx(arguments);
             case MSET -> StringCommands.mset(arguments);

@@ -1,5 +1,7 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.StillframeException;
+
 /** A command that the gateway turns down by itself. Nothing was written. */
 final class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -10,6 +12,10 @@ final class Refusal extends RuntimeException {
     Refusal(String text) {
         super(text, null, false, false);
         this.text = text;
+    }
+
+    static Refusal of(StillframeException cause) {
+        return new Refusal(cause.code() + " " + cause.getMessage());
     }
 
     static Refusal syntax() {

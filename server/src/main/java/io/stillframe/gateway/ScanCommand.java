@@ -1,10 +1,13 @@
 package io.stillframe.gateway;
 
+import io.stillframe.access.Pass;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
 import java.util.List;
 import java.util.Set;
 
@@ -12,6 +15,8 @@ import java.util.Set;
 final class ScanCommand {
     private static final int COUNT_DEFAULT = 10;
     private static final Set<String> OTHER_TYPES = Set.of("LIST", "SET", "ZSET", "HASH", "STREAM");
+    private static final RedisOperation NO_MORE_KEYS =
+            new RedisOperation.Answer(Reply.array(Reply.text("0"), Reply.array()));
 
     private final ScanCursors cursors;
 
@@ -19,7 +24,7 @@ final class ScanCommand {
         cursors = new ScanCursors(cursorBytesMax);
     }
 
-    RedisOperation parse(Arguments arguments) {
+    RedisOperation parse(Arguments arguments, Pass pass) {
         ScanCursors.Position position = cursors.find(arguments.integerAtLeast(0, "invalid cursor"));
         Glob match = Glob.ANYTHING;
         long count = COUNT_DEFAULT;
@@ -37,11 +42,24 @@ final class ScanCommand {
         }
         Key prefix = Key.of(match.prefix());
         Span matching = Span.ofPrefix(prefix);
-        if (!wantsStrings || prefix.length() > Limits.KEY_BYTES_MAX || !matching.endsAfter(position.resume())) {
-            return new RedisOperation.Answer(Reply.array(Reply.text("0"), Reply.array()));
+        if (!wantsStrings || prefix.length() > Limits.KEY_BYTES_MAX) {
+            return NO_MORE_KEYS;
+        }
+        requireRights(pass, matching);
+        if (!matching.endsAfter(position.resume())) {
+            return NO_MORE_KEYS;
         }
         Span span = matching.intersect(Span.ALL.withStart(position.resume()));
         return readPage(span, position.asOf(), (int) Math.min(count, VersionCommands.PAGE_ROWS_MAX), match);
+    }
+
+    /** A refusal must not depend on the cursor's key, which the caller may have no right to know. */
+    private static void requireRights(Pass pass, Span matching) {
+        try {
+            pass.admit(Request.Scan.of(matching, Request.LATEST, 1, Direction.FORWARD));
+        } catch (StillframeException refusal) {
+            throw Refusal.of(refusal);
+        }
     }
 
     private static boolean isStringType(Arguments arguments) {

@@ -141,9 +141,11 @@ final class ChangeReader {
     private static void requireOutside(ClosedPeriod lost, Stretch stretch, long to) {
         boolean passesThrough = stretch.begun() && lost.since() > 0 && to >= lost.until();
         if (lost.span().overlaps(stretch.span()) && lost.contains(stretch.from()) && !passesThrough) {
+            // The consumer may have no right to know keys outside its feed.
+            Span keys = lost.span().intersect(stretch.span());
             throw new StillframeException(ErrorCode.TOOOLD, """
                     the feed is at %d, and `range repair` may have lost writes of that time in the keys %s. Scan the \
-                    keys and start a feed from the scan's time, which must be %d or later""".formatted(stretch.from(), lost.span(), lost.until()));
+                    keys and start a feed from the scan's time, which must be %d or later""".formatted(stretch.from(), keys, lost.until()));
         }
     }
 
