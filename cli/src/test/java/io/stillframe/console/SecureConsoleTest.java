@@ -25,10 +25,15 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol;
 
 /** What each role may see and do once certificates are on. */
 class SecureConsoleTest {
@@ -101,6 +106,25 @@ class SecureConsoleTest {
         assertThat(sumOf("stillframe_request_errors_total{code=\"FUTURE\"}")).isEqualTo(1);
     }
 
+    @Test
+    void errorsThatRedisClientsGetAreCounted() throws IOException {
+        try (Jedis redis = new Jedis(
+                HostAndPort.from(cluster.resp(0)),
+                DefaultJedisClientConfig.builder()
+                        .ssl(true)
+                        .sslSocketFactory(tlsOf("read").getSocketFactory())
+                        .timeoutMillis(60_000)
+                        .build())) {
+            assertThat(redis.get("key")).isEqualTo("value");
+            assertThatThrownBy(() -> redis.set("key", "changed")).hasMessageStartingWith("NOPERM");
+            assertThatThrownBy(() -> redis.sendCommand(Protocol.Command.HELLO, "9"))
+                    .hasMessageStartingWith("NOPROTO");
+        }
+
+        assertThat(sumOf("stillframe_redis_errors_total{code=\"NOPERM\"}")).isEqualTo(1);
+        assertThat(sumOf("stillframe_redis_errors_total{code=\"ERR\"}")).isEqualTo(1);
+    }
+
     private static double sumOf(String series) {
         return IntStream.range(0, NODES)
                 .boxed()
@@ -142,6 +166,13 @@ class SecureConsoleTest {
 
     private static HttpResponse<String> get(int node, String role, String path)
             throws IOException, InterruptedException {
+        try (HttpClient client = HttpClient.newBuilder().sslContext(tlsOf(role)).build()) {
+            URI uri = URI.create("https://" + cluster.http(node) + path);
+            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private static SSLContext tlsOf(String role) throws IOException {
         Path certs = cluster.certs();
         SslContextBuilder tls = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
@@ -151,11 +182,6 @@ class SecureConsoleTest {
                     Tls.certificateFile(certs, role).toFile(),
                     Tls.keyFile(certs, role).toFile());
         }
-        try (HttpClient client = HttpClient.newBuilder()
-                .sslContext(((JdkSslContext) tls.build()).context())
-                .build()) {
-            URI uri = URI.create("https://" + cluster.http(node) + path);
-            return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
-        }
+        return ((JdkSslContext) tls.build()).context();
     }
 }

@@ -29,12 +29,19 @@ final class RequestMetrics implements RequestWatcher {
             .labelNames("code")
             .withoutExemplars()
             .build();
+    private final Counter redisErrors = Counter.builder()
+            .name("stillframe_redis_errors_total")
+            .help("Errors that this node has sent to Redis clients")
+            .labelNames("code")
+            .withoutExemplars()
+            .build();
 
     /** A series that appeared with its first error would show no rate for it. */
     RequestMetrics() {
         List.of(GET, MULTI_GET, SCAN).forEach(reads::initLabelValues);
         for (ErrorCode code : ErrorCode.values()) {
             errors.initLabelValues(code.name());
+            redisErrors.initLabelValues(code.name());
         }
     }
 
@@ -49,8 +56,14 @@ final class RequestMetrics implements RequestWatcher {
         errors.labelValues(code.name()).inc();
     }
 
+    @Override
+    public void onRedisError(ErrorCode code) {
+        redisErrors.labelValues(code.name()).inc();
+    }
+
     void register(PrometheusRegistry registry) {
         registry.register(reads);
         registry.register(errors);
+        registry.register(redisErrors);
     }
 }

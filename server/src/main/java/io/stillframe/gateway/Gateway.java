@@ -15,6 +15,7 @@ import io.stillframe.machine.Ports;
 import io.stillframe.machine.ServerLoops;
 import io.stillframe.net.Tls;
 import io.stillframe.rpc.Self;
+import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Loop;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -41,8 +42,9 @@ public final class Gateway implements AutoCloseable {
             @Nullable Tls tls,
             GatewayLimits limits,
             Guard guard,
+            RequestWatcher watcher,
             Function<Loop, Backend> newBackend) {
-        state = new GatewayState(limits, guard);
+        state = new GatewayState(limits, guard, watcher);
         for (Loop loop : loops.all()) {
             backends.put(loop, newBackend.apply(loop));
             LoopStalls ofLoop = new LoopStalls(loop::nanoTime);
@@ -74,6 +76,7 @@ public final class Gateway implements AutoCloseable {
             String address,
             @Nullable Tls tls,
             Guard guard,
+            RequestWatcher watcher,
             ClientOptions cluster,
             Self self,
             LocalReads atHand) {
@@ -87,6 +90,7 @@ public final class Gateway implements AutoCloseable {
                 tls,
                 GatewayLimits.of(environment.memory()),
                 guard,
+                watcher,
                 loop -> ClientBackend.open(environment, loop, largeLoop, unlimited, self, atHand));
     }
 

@@ -6,12 +6,14 @@ import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.machine.Lobby;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.rpc.server.RequestWatcher;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the connections of all loops share. */
 final class GatewayState {
     private final GatewayLimits limits;
     private final Guard guard;
+    private final RequestWatcher watcher;
     private final ScanCommand scanCommand;
     private final AtomicLong lastConnectionId = new AtomicLong();
     private final ClientCount clients;
@@ -24,10 +26,11 @@ final class GatewayState {
     record CommandBudgets(MemoryBudget small, MemoryBudget large) {}
 
     GatewayState(GatewayLimits limits) {
-        this(limits, Guard.withoutLog());
+        this(limits, Guard.withoutLog(), RequestWatcher.NONE);
     }
 
-    GatewayState(GatewayLimits limits, Guard guard) {
+    GatewayState(GatewayLimits limits, Guard guard, RequestWatcher watcher) {
+        this.watcher = watcher;
         this.guard = guard;
         this.limits = limits;
         clients = new ClientCount(limits.connectionsMax());
@@ -48,6 +51,10 @@ final class GatewayState {
 
     Guard guard() {
         return guard;
+    }
+
+    RequestWatcher watcher() {
+        return watcher;
     }
 
     ScanCommand scanCommand() {

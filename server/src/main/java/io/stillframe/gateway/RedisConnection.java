@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.stillframe.rpc.server.RequestWatcher;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -38,6 +39,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private final ReplyQueue replies = new ReplyQueue();
     private final ArrayDeque<ByteBuf> unparsed = new ArrayDeque<>(1);
     private final Presence presence;
+    private final RequestWatcher watcher;
     private final Future<?> stallChecks;
 
     private long unsentBytes;
@@ -55,6 +57,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     RedisConnection(
             Channel channel, GatewayState gateway, RedisSession session, Backend backend, LongSupplier waitedNanos) {
         this.channel = channel;
+        watcher = gateway.watcher();
         presence = new Presence(channel.eventLoop().ticker()::nanoTime, waitedNanos);
         memory = session.memory();
         this.session = session;
@@ -233,6 +236,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (!channel.isActive()) {
             reportHeldBytes();
             return;
+        }
+        if (reply instanceof Reply.Failure failure) {
+            watcher.onRedisError(failure.code());
         }
         replies.fill(slot, reply);
         if (replies.hasReplyReady()) {

@@ -17,7 +17,17 @@ sealed interface Reply {
     record Status(String text) implements Reply {}
 
     /** The text starts with the error's prefix. */
-    record Failure(String text) implements Reply {}
+    record Failure(String text) implements Reply {
+        /** Prefixes that only Redis has, such as EXECABORT, count as ERR. */
+        ErrorCode code() {
+            for (ErrorCode code : ErrorCode.values()) {
+                if (text.startsWith(code.name())) {
+                    return code;
+                }
+            }
+            return ErrorCode.ERR;
+        }
+    }
 
     record Int(long value) implements Reply {}
 

@@ -97,6 +97,7 @@ final class Incarnation {
                     endpoints.listen(NodeOptions.RESP_PORT_OFFSET),
                     tls,
                     guard,
+                    console.requestWatcher(),
                     self,
                     node,
                     this::latestAtHand);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.access.Guard;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.net.Tls;
+import io.stillframe.rpc.server.RequestWatcher;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,7 +22,13 @@ final class TestGateway implements AutoCloseable {
 
     TestGateway(Backend backend, GatewayLimits limits, Tls tls) {
         gateway = new Gateway(
-                environment.newServerLoops("redis", 2), "127.0.0.1:0", tls, limits, Guard.withoutLog(), _ -> backend);
+                environment.newServerLoops("redis", 2),
+                "127.0.0.1:0",
+                tls,
+                limits,
+                Guard.withoutLog(),
+                RequestWatcher.NONE,
+                _ -> backend);
     }
 
     RawClient connect() throws IOException {

@@ -11,4 +11,7 @@ public interface RequestWatcher {
     default void onRead(Request read, long nanos) {}
 
     default void onFailure(ErrorCode code) {}
+
+    /** For each error reply on the Redis port. */
+    default void onRedisError(ErrorCode code) {}
 }
