@@ -87,7 +87,7 @@ plan. It now ends both waits first.
 
 - A survivor that had missed a split stored its queued increments even for keys outside the dead span.
 - A load that was interrupted, and repeated `--without-backup`, was reported as the survivor alone. Refusing would leave no way out when the backup is
-  gone, so it is reported as both, and waits for the retries to end.
+  gone, so it was reported as both. That still kept half of a write, and [those rows are now taken out](bugs/abandoned-repair-leaves-rows.md).
 
 ## Open
 

@@ -114,6 +114,9 @@ public interface RepairPort {
         /** It has every version up to this timestamp. That is 0 unless it stands on a replica's rows. */
         long sealedAt();
 
+        /** False if a survivor is older than the retained history, and so is spent if a load fails midway. */
+        boolean canTakeBackLoads();
+
         /**
          * False if the survivor has rows of a restore that was undone since, and cannot be rid of them so that it agrees
          * with backups up to the time.
@@ -130,7 +133,8 @@ public interface RepairPort {
         /** Completes once the ranges exist, on this node's disk. */
         CompletableFuture<Founded> found(Saved saved, List<Undoing> restores);
 
-        void abandon();
+        /** Takes what was added out of a survivor. If that is impossible, it serves nothing until it has been copied again. */
+        CompletableFuture<Void> abandon();
     }
 
     CompletableFuture<Findings> examine(List<Span> spans, List<Long> rangeIds);
@@ -138,7 +142,7 @@ public interface RepairPort {
     /** Present if a site whose first range has this id was ever founded here. */
     CompletableFuture<Optional<Founded>> founded(long rangeId);
 
-    /** A site on a replica's rows, or none unless that is here, is sound and has all keys of the ranges. */
+    /** A site on a replica's own rows, without any that an earlier site added. None unless that replica is here, is sound and has all keys of the ranges. */
     CompletableFuture<Optional<Site>> buildOn(long rangeId, List<RangeDescriptor> ranges);
 
     /** An empty site. The replicas in its way are deleted. */

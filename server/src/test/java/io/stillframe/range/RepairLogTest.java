@@ -11,6 +11,7 @@ import io.stillframe.range.RepairPort.Saved;
 import io.stillframe.range.RepairPort.Site;
 import io.stillframe.range.peer.PeerMessage;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A repair on node 3 makes a new range from "m" on, and must lose nothing that the old replica there has logged. */
@@ -75,6 +76,29 @@ class RepairLogTest {
 
         assertThat(cluster.get("n").length()).isEqualTo(500_080);
         assertThat(cluster.get("z")).isEqualTo("v");
+    }
+
+    @Test
+    void theHollowRestOfASurvivorGivesWayToASecondRepairAndTakesNoKeyOfTheFirstWithIt() {
+        cluster.put("a", "old");
+        cluster.put("n", "kept");
+        cluster.run(100);
+        cluster.cutOff(1);
+        cluster.cutOff(2);
+        found(buildOnSurvivor());
+        RangeDescriptor left =
+                new RangeDescriptor(101, 2_000_000, Span.ALL.withEnd(Key.of("m")), List.of(3), List.of(), false);
+
+        assertThat(cluster.await(repairs.examine(List.of(left.span()), List.of()))
+                        .remnants())
+                .singleElement()
+                .matches(rest -> rest.range().span().equals(left.span()) && !rest.sound() && !rest.mayLead());
+        assertThat(cluster.await(repairs.buildOn(RANGE, List.of(left)))).isEmpty();
+        found(cluster.await(repairs.buildAnew(List.of(left))));
+        cluster.put("b", "new");
+        cluster.restart(3);
+
+        assertThat(Stream.of("a", "b", "n").map(cluster::get)).containsExactly(null, "new", "kept");
     }
 
     /** Node 3 logs a split and a write to the left half, and applies neither. Only the leader has that write too. */

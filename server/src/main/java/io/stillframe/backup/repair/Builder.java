@@ -69,15 +69,24 @@ final class Builder {
     }
 
     static StillframeException noSource(List<Span> spans) {
+        return refusal("no replica and no backup is left of the keys " + named(spans));
+    }
+
+    private static StillframeException spentSurvivor(List<Span> spans) {
+        return refusal("the surviving replica of the keys " + named(spans)
+                + " cannot be used without a backup. It is damaged, or has rows of an interrupted repair or a cancelled restore"
+                + " over values that are no longer retained");
+    }
+
+    private static StillframeException refusal(String reason) {
         return new StillframeException(
                 ErrorCode.ERR,
-                "no replica and no backup is left of the keys %s%s. Name a collection with --from, or pass --accept-empty to go on without those keys"
-                        .formatted(
-                                spans.stream()
-                                        .limit(SPANS_NAMED_MAX)
-                                        .map(Span::toString)
-                                        .collect(Collectors.joining(", ")),
-                                spans.size() > SPANS_NAMED_MAX ? " and more" : ""));
+                reason + ". Name a collection with --from, or pass --accept-empty to go on without those keys");
+    }
+
+    private static String named(List<Span> spans) {
+        return spans.stream().limit(SPANS_NAMED_MAX).map(Span::toString).collect(Collectors.joining(", "))
+                + (spans.size() > SPANS_NAMED_MAX ? " and more" : "");
     }
 
     CompletableFuture<Founded> build(BuildRanges order) {
@@ -123,8 +132,7 @@ final class Builder {
         private CompletableFuture<Founded> onSurvivor(Site site) {
             long through = order.supply().through();
             if (!site.mayBeUsed(order.restores(), through)) {
-                site.abandon();
-                return anew();
+                return here(site.abandon()).thenCompose(_ -> anew());
             }
             if (site.sealedAt() >= through) {
                 return finish(site, completedFuture(new Saved(0, through, List.of())));
@@ -135,11 +143,12 @@ final class Builder {
                                     lineage.between(cluster.clusterId(), site.sealedAt(), through))))
                     .thenCompose(later -> {
                         if (later.isPresent()) {
-                            return finish(site, load(later.get(), site::add));
+                            CompletableFuture<?> readable =
+                                    site.canTakeBackLoads() ? CompletableFuture.allOf() : rehearse(later.get());
+                            return finish(site, readable.thenCompose(_ -> load(later.get(), site::add)));
                         }
                         // Across a gap, the backups do not say which of the survivor's keys were deleted.
-                        site.abandon();
-                        return anew();
+                        return here(site.abandon()).thenCompose(_ -> anew());
                     });
         }
 
@@ -148,7 +157,8 @@ final class Builder {
                 return order.supply().acceptsEmpty()
                         ? here(port.buildAnew(order.ranges()))
                                 .thenCompose(site -> finish(site, completedFuture(Saved.NOTHING)))
-                        : CompletableFuture.failedFuture(noSource(spans));
+                        : CompletableFuture.failedFuture(
+                                order.survivor() == null ? noSource(spans) : spentSurvivor(spans));
             }
             return read(lineage -> Optional.ofNullable(
                                     lineage.reachingBackTo(cluster.clusterId(), order.oldestRetained()))
@@ -170,11 +180,8 @@ final class Builder {
         }
 
         private <T> CompletableFuture<T> abandonIfFailed(Site site, CompletableFuture<T> work) {
-            return work.whenComplete((_, failure) -> {
-                if (failure != null) {
-                    site.abandon();
-                }
-            });
+            return work.exceptionallyCompose(
+                    failure -> here(site.abandon()).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
         }
 
         private CompletableFuture<Saved> load(

@@ -5,7 +5,6 @@ import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.RangeState;
-import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.memtable.Memtable;
 import io.stillframe.wal.Wal;
@@ -166,7 +165,7 @@ public final class Baselines {
         trails.keySet().removeIf(replica -> !replica.hasData() || replica.isConfirmed());
         trails.forEach((replica, trail) -> {
             trail.advanceTo(replica.confirmedIndex());
-            if (replica.trust() == Trust.DIFFERS) {
+            if (replica.trust().isUnfit()) {
                 trail.confirmed = null;
                 trail.next = null;
             } else if (trail.next == null || trail.next.index() == replica.appliedIndex()) {

@@ -55,7 +55,7 @@ final class Choices {
     }
 
     CompletableFuture<Void> add(Replica replica) {
-        if (replica.trust() == Trust.TRUSTED) {
+        if (replica.trust() == Trust.TRUSTED || replica.trust() == Trust.OVERTAKEN) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "node %d knows of no dispute about range %d; see `stillframe status`"
@@ -125,7 +125,7 @@ final class Choices {
     }
 
     private static boolean hasLost(Replica replica, Choice choice) {
-        return replica.trust() == Trust.DIFFERS && (!choice.differed || choice.term != 0);
+        return replica.trust().isUnfit() && (!choice.differed || choice.term != 0);
     }
 
     private void refuse(Replica replica, ErrorCode code, String reason) {

@@ -173,7 +173,7 @@ public final class Comparisons {
     }
 
     private static boolean takesPart(Replica replica) {
-        return replica.hasData() && replica.trust() != Trust.DIFFERS;
+        return replica.hasData() && !replica.trust().isUnfit();
     }
 
     /** A replica that is not known here has been compared up to the given index. */

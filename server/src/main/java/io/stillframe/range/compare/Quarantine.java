@@ -9,6 +9,7 @@ import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.reshape.LeaseShedder;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.Trust;
+import io.stillframe.runtime.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -53,6 +54,7 @@ public final class Quarantine {
             case DISPUTED ->
                 LOG.warn("The replicas of range {} differ. It serves nothing until a majority agrees", replica.id);
             case DIFFERS -> report(replica);
+            case OVERTAKEN -> throw Invariants.broken("only a repair overtakes a replica");
         }
         RangeState state = replica.state();
         unsaved.add(replica);

@@ -69,6 +69,6 @@ final class UncomparedLeaders {
     }
 
     private static boolean isOut(Replica replica) {
-        return !replica.hasData() || replica.trust() == Trust.DIFFERS;
+        return !replica.hasData() || replica.trust().isUnfit();
     }
 }

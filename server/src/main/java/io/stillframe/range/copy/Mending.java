@@ -141,7 +141,10 @@ public final class Mending {
                 .map(replica -> replica.view().route())
                 .toList();
         damage.publish(new DamageWatch.Needs(
-                damaged.stream().map(replica -> replica.id).toList(),
+                damaged.stream()
+                        .filter(replica -> replica.trust() != Trust.OVERTAKEN)
+                        .map(replica -> replica.id)
+                        .toList(),
                 idsOf(unfit, Trust.DIFFERS),
                 idsOf(unfit, Trust.DISPUTED),
                 comparisons.uncompared(),

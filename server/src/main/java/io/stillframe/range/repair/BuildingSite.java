@@ -50,20 +50,15 @@ final class BuildingSite implements RepairPort.Site {
 
     private final SequencedSet<Version> matched = new LinkedHashSet<>();
 
-    /** Whether an earlier attempt has added versions to the survivor's rows. */
-    private final boolean resumed;
-
     /** Whether the store has versions that the survivor's log does not explain. */
     private boolean overtaken;
 
     private long newestAdded;
 
-    private BuildingSite(Workshop shop, List<RangeDescriptor> ranges, @Nullable Survivor survivor, boolean resumed) {
+    private BuildingSite(Workshop shop, List<RangeDescriptor> ranges, @Nullable Survivor survivor) {
         this.shop = shop;
         this.ranges = ranges;
         this.survivor = survivor;
-        this.resumed = resumed;
-        this.overtaken = resumed;
         if (survivor != null) {
             survivor.remains().tailVersions().stream()
                     .filter(version -> holds(version.key()))
@@ -72,17 +67,13 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     static BuildingSite empty(Workshop shop, List<RangeDescriptor> ranges) {
-        return new BuildingSite(shop, ranges, null, false);
+        return new BuildingSite(shop, ranges, null);
     }
 
     static CompletableFuture<RepairPort.Site> on(Workshop shop, Replica source, List<RangeDescriptor> ranges) {
-        return shop.systemRow(markOf(source.id))
-                .thenCompose(mark -> shop.read(() -> new Remains(shop.store(), source.id))
-                        .thenCompose(remains -> (mark.isPresent()
-                                        ? CompletableFuture.allOf()
-                                        : shop.replay(source, remains, source.appliedIndex()))
-                                .thenApply(_ -> new BuildingSite(
-                                        shop, ranges, new Survivor(source, remains), mark.isPresent()))));
+        return shop.read(() -> new Remains(shop.store(), source.id))
+                .thenCompose(remains -> shop.replay(source, remains, source.appliedIndex())
+                        .thenApply(_ -> new BuildingSite(shop, ranges, new Survivor(source, remains))));
     }
 
     /** The system row that says how a site's first range began. */
@@ -90,14 +81,15 @@ final class BuildingSite implements RepairPort.Site {
         return Key.of("repaired/" + rangeId);
     }
 
-    /** The system row that is there while an old replica's rows are ahead of its state. */
-    private static Key markOf(long rangeId) {
-        return Key.of("overtaken/" + rangeId);
-    }
-
     @Override
     public long sealedAt() {
         return survivor == null ? 0 : survivor.remains().sealedAt();
+    }
+
+    @Override
+    public boolean canTakeBackLoads() {
+        return survivor == null
+                || Retraction.isPossible(survivor.remains(), shop.store().gcThreshold());
     }
 
     @Override
@@ -118,7 +110,10 @@ final class BuildingSite implements RepairPort.Site {
             unmatched.removeIf(period::hasUndone);
             matched.removeIf(period::hasUndone);
             Reversal reversal = new Reversal(
-                    shop, period, requireNonNull(survivor).remains().appliedAt());
+                    shop,
+                    requireNonNull(survivor).replica(),
+                    period,
+                    survivor.remains().appliedAt());
             done = done.thenCompose(_ -> reversal.run());
         }
         return done;
@@ -126,17 +121,15 @@ final class BuildingSite implements RepairPort.Site {
 
     @Override
     public CompletableFuture<Void> add(List<Version> versions, long reached) {
-        return shop.read(() -> toStore(versions, reached)).thenCompose(news -> {
-            List<Version> mark =
-                    survivor == null ? List.of() : List.of(new Version(markOf(survivor.replica().id), 0, new byte[0]));
-            return news.isEmpty() ? CompletableFuture.allOf() : shop.write(stored -> stored.add(news, mark));
-        });
+        return shop.onLoop(() -> shop.read(() -> toStore(versions, reached))
+                .thenCompose(news -> survivor == null
+                        ? shop.write(stored -> stored.add(news))
+                        : shop.overtake(survivor.replica(), news)));
     }
 
     private List<Version> toStore(List<Version> versions, long reached) {
-        long storedUpTo = resumed
-                ? Long.MAX_VALUE
-                : Math.max(reached, survivor == null ? 0 : survivor.remains().appliedAt());
+        long storedUpTo =
+                Math.max(reached, survivor == null ? 0 : survivor.remains().appliedAt());
         List<Version> news = new ArrayList<>();
         for (Version version : versions) {
             if ((survivor != null && !survivor.remains().lacks(version)) || matched.contains(version)) {
@@ -162,10 +155,6 @@ final class BuildingSite implements RepairPort.Site {
     @Override
     public CompletableFuture<Founded> found(Saved saved, List<Undoing> restores) {
         return shop.onLoop(() -> {
-            if (resumed && saved.through() == 0) {
-                // Without the backups, nothing says how recent the earlier attempt's versions are.
-                newestAdded = shop.clock().now();
-            }
             boolean withTail =
                     !overtaken && unmatched.stream().allMatch(version -> version.timestamp() > saved.through());
             long retriesNanos = withTail
@@ -235,15 +224,10 @@ final class BuildingSite implements RepairPort.Site {
                 Math.max(sealedAt(), saved.through()),
                 openedAt,
                 survivor != null,
-                resumed || saved.through() > sealedAt(),
+                saved.through() > sealedAt(),
                 traces);
         heirs.forEach(heir -> Heirs.noteLoss(heir, founded));
-        List<Version> rows =
-                new ArrayList<>(List.of(new Version(recordOf(ranges.getFirst().id()), 0, Json.toBytes(founded))));
-        if (survivor != null) {
-            rows.add(Version.absent(markOf(survivor.replica().id)));
-        }
-
+        List<Version> rows = List.of(new Version(recordOf(ranges.getFirst().id()), 0, Json.toBytes(founded)));
         return shop.succeed(survivor == null ? null : survivor.replica(), heirs, versions, rows)
                 .thenApply(_ -> founded);
     }
@@ -276,14 +260,16 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     @Override
-    public void abandon() {
-        shop.node().loop().execute(() -> {
-            if (survivor != null) {
-                survivor.replica().letGo();
-            }
+    public CompletableFuture<Void> abandon() {
+        return shop.onLoop(() -> {
             ranges.stream()
                     .flatMap(range -> Stream.ofNullable(shop.replicas().get(range.id())))
                     .forEach(Replica::letGo);
+            if (survivor == null) {
+                return CompletableFuture.allOf();
+            }
+            Replica replica = survivor.replica();
+            return Retraction.of(shop, replica).exceptionally(_ -> false).thenRun(replica::resume);
         });
     }
 }

@@ -90,7 +90,7 @@ public final class LocalRepairs implements RepairPort {
                 shop.node().id(),
                 replica.descriptor(),
                 replica.raft.members().voters(),
-                replica.hasData() && replica.trust() != Trust.DIFFERS,
+                replica.hasData() && !replica.trust().isUnfit(),
                 isSound(replica),
                 replica.raft.leadership() != null || !replica.isQuiet(),
                 replica.probation.isOver(),
@@ -99,8 +99,9 @@ public final class LocalRepairs implements RepairPort {
                 replica.view().sealedAt());
     }
 
+    /** Whether an overtaken one is sound shows only once it is built on. */
     private static boolean isSound(Replica replica) {
-        return replica.hasData() && !replica.isDamaged();
+        return replica.hasData() && (!replica.isDamaged() || replica.trust() == Trust.OVERTAKEN);
     }
 
     @Override
@@ -118,7 +119,15 @@ public final class LocalRepairs implements RepairPort {
                     || !ranges.stream().allMatch(range -> source.shape().span().contains(range.span()))) {
                 return completedFuture(Optional.empty());
             }
-            return holding(source, () -> BuildingSite.on(shop, source, ranges)).thenApply(Optional::of);
+            return holding(
+                    source,
+                    () -> Retraction.of(shop, source).thenCompose(asItWas -> {
+                        if (!asItWas || !isSound(source)) {
+                            source.resume();
+                            return completedFuture(Optional.empty());
+                        }
+                        return BuildingSite.on(shop, source, ranges).thenApply(Optional::of);
+                    }));
         });
     }
 
@@ -209,7 +218,7 @@ public final class LocalRepairs implements RepairPort {
         replica.hold();
         return Futures.attempt(work).whenComplete((_, failure) -> {
             if (failure != null) {
-                replica.letGo();
+                replica.resume();
             }
         });
     }

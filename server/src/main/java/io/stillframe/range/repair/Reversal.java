@@ -7,6 +7,7 @@ import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.ClosedPeriod;
+import io.stillframe.range.replica.Replica;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Gives the keys that a restore wrote in a survivor their former values, just after the survivor's newest version. It is
  * safe to repeat.
  */
-record Reversal(Workshop shop, ClosedPeriod restore, long appliedAt) {
+record Reversal(Workshop shop, Replica survivor, ClosedPeriod restore, long appliedAt) {
 
     private static final int STEP_BYTES = 1 << 20;
     private static final int STEP_VERSIONS = 2048;
@@ -25,23 +26,15 @@ record Reversal(Workshop shop, ClosedPeriod restore, long appliedAt) {
     private record Step(List<Version> versions, @Nullable Cursor next) {}
 
     CompletableFuture<Void> run() {
-        CompletableFuture<Void> done = new CompletableFuture<>();
-        goOn(restore.since() < appliedAt ? Cursor.at(restore.span().start()) : null, done);
-        return done;
+        return restore.since() < appliedAt
+                ? shop.walk(Cursor.at(restore.span().start()), this::step)
+                : CompletableFuture.allOf();
     }
 
-    private void goOn(@Nullable Cursor from, CompletableFuture<Void> done) {
-        if (from == null) {
-            done.complete(null);
-            return;
-        }
-        shop.read(() -> read(from))
-                .thenCompose(step -> shop.write(stored -> stored.add(step.versions(), List.of()))
-                        .thenRun(() -> goOn(step.next(), done)))
-                .exceptionally(failure -> {
-                    done.completeExceptionally(failure);
-                    return null;
-                });
+    private CompletableFuture<@Nullable Cursor> step(Cursor from) {
+        return shop.read(() -> read(from))
+                .thenCompose(
+                        step -> shop.overtake(survivor, step.versions()).<@Nullable Cursor>thenApply(_ -> step.next()));
     }
 
     private Step read(Cursor from) {

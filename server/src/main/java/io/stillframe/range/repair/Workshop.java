@@ -1,5 +1,6 @@
 package io.stillframe.range.repair;
 
+import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -17,6 +18,7 @@ import io.stillframe.range.reshape.Lifecycle;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
 import io.stillframe.range.state.Remains;
+import io.stillframe.range.state.Trust;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
@@ -61,6 +63,40 @@ public record Workshop(
         CompletableFuture<Void> done = new CompletableFuture<>();
         writer.run(work, () -> done.complete(null));
         return done;
+    }
+
+    /** Adds versions that come from no log to a held replica, which applies nothing more while it has them. */
+    CompletableFuture<Void> overtake(Replica replica, List<Version> versions) {
+        if (versions.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        RangeState state = replica.state();
+        Trust trust = replica.trust();
+        if (trust != Trust.OVERTAKEN) {
+            replica.setTrust(Trust.OVERTAKEN);
+            replica.stall();
+        }
+        return write(stored -> stored.overtake(state, trust, versions));
+    }
+
+    /** Takes steps until one gives no cursor. No step may complete at once. */
+    CompletableFuture<Void> walk(Cursor first, Function<Cursor, CompletableFuture<@Nullable Cursor>> step) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        walk(first, step, done);
+        return done;
+    }
+
+    private void walk(
+            Cursor from, Function<Cursor, CompletableFuture<@Nullable Cursor>> step, CompletableFuture<Void> done) {
+        step.apply(from).whenComplete((next, failure) -> {
+            if (failure != null) {
+                done.completeExceptionally(failure);
+            } else if (next == null) {
+                done.complete(null);
+            } else {
+                walk(next, step, done);
+            }
+        });
     }
 
     CompletableFuture<Optional<byte[]>> systemRow(Key key) {

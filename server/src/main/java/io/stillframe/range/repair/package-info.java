@@ -4,6 +4,8 @@
  * <ul>
  *   <li>A survivor's rows pass to the new ranges in one batch, which also ends the old replica and stores how they
  *       began. Until then the old replica is whole, and afterwards a repeated order finds that record.
+ *   <li>A survivor is overtaken from the batch that adds the first version to it, and then applies, serves and copies
+ *       nothing. Every site begins by taking such versions out, so no attempt builds on another's.
  *   <li>An old replica loses its log only if a new range takes its start. Otherwise its range may have split and live
  *       on, and may count on what it acknowledged. It stays, hollow, over the keys before the new ranges.
  *   <li>A backup outranks the uncommitted tail of a log. The tail counts only if the two agree on every version up to

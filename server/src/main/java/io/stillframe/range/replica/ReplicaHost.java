@@ -6,7 +6,6 @@ import io.stillframe.raft.Membership;
 import io.stillframe.raft.RaftHost;
 import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.peer.PeerMessage;
-import io.stillframe.range.state.Trust;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a replica's Raft member the node's clocks, network and disk. */
@@ -58,7 +57,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public boolean wantsToLead() {
-        return !services.shared().health().refusesLeases() && replica.trust() != Trust.DIFFERS;
+        return !services.shared().health().refusesLeases() && !replica.trust().isUnfit();
     }
 
     @Override

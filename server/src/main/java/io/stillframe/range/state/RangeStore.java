@@ -1,5 +1,7 @@
 package io.stillframe.range.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.Tuning;
@@ -76,6 +78,7 @@ public final class RangeStore {
             Map<Long, RangeState> states = journal.recover(snapshot);
             states.values().forEach(this::noteForm);
             states.values().forEach(RangeState::publishHolds);
+            Overtaking.allIn(snapshot).keySet().forEach(id -> requireNonNull(states.get(id)).trust = Trust.OVERTAKEN);
             Map<Long, Tombstone> tombstones = new TreeMap<>();
             snapshot.forEachSystem(Span.ofPrefix(TOMBSTONES), (key, row) -> {
                 long id = Journal.numberOf(key);
@@ -216,7 +219,7 @@ public final class RangeStore {
         commit((batch, page) -> {
             if (old != null) {
                 clear(old.shape.descriptor(), batch);
-                page.forget(old);
+                forget(old, batch, page);
             }
             page.save(fresh);
         });
@@ -260,11 +263,36 @@ public final class RangeStore {
         commit((_, page) -> page.save(copied));
     }
 
-    /** Adds versions that come from no log, and sets or deletes system rows. */
-    public void add(List<Version> versions, List<Version> rows) {
+    /** Adds versions that come from no log to a hollow replica. */
+    public void add(List<Version> versions) {
+        commit((batch, _) -> versions.forEach(batch::put));
+    }
+
+    /** Adds such versions to a replica that has data. {@code trust} is what it had just before. */
+    public void overtake(RangeState state, Trust trust, List<Version> versions) {
         commit((batch, _) -> {
+            if (trust != Trust.OVERTAKEN) {
+                new Overtaking(trust, true).save(state, batch);
+            }
             versions.forEach(batch::put);
-            MetaRows.write(rows, batch);
+        });
+    }
+
+    /** Clears some keys of an overtaken replica, and then adds the versions. */
+    public void rewrite(RangeState state, Overtaking progress, Span cleared, List<Version> versions) {
+        commit((batch, _) -> {
+            progress.save(state, batch);
+            batch.clear(cleared);
+            versions.forEach(batch::put);
+        });
+    }
+
+    /** An overtaken replica has only its own versions again. */
+    public void reinstate(RangeState state, Trust former) {
+        commit((batch, page) -> {
+            Overtaking.forget(state, batch);
+            state.trust = former;
+            page.save(state);
         });
     }
 
@@ -286,11 +314,11 @@ public final class RangeStore {
                 if (rest == null) {
                     bury(former, tombstone, batch, page);
                 } else {
-                    page.forget(former);
+                    forget(former, batch, page);
                     page.save(rest);
                 }
             } else if (former != null) {
-                page.forget(former);
+                forget(former, batch, page);
             }
             versions.forEach(batch::put);
             MetaRows.write(rows, batch);
@@ -315,8 +343,13 @@ public final class RangeStore {
         }
     }
 
-    private void bury(RangeState state, Tombstone tombstone, Store.Batch batch, JournalPage page) {
+    private static void forget(RangeState state, Store.Batch batch, JournalPage page) {
+        Overtaking.forget(state, batch);
         page.forget(state);
+    }
+
+    private void bury(RangeState state, Tombstone tombstone, Store.Batch batch, JournalPage page) {
+        forget(state, batch, page);
         putTombstone(state.shape.id(), tombstone, batch);
     }
 

@@ -36,7 +36,7 @@ final class StoredNumbers<E extends Enum<E>> {
 
     static final StoredNumbers<Access> ACCESSES = new StoredNumbers<>(List.of(Access.READ, Access.ADD, Access.WRITE));
     static final StoredNumbers<Trust> TRUSTS =
-            new StoredNumbers<>(List.of(Trust.TRUSTED, Trust.DISPUTED, Trust.DIFFERS));
+            new StoredNumbers<>(List.of(Trust.TRUSTED, Trust.DISPUTED, Trust.DIFFERS, Trust.OVERTAKEN));
 
     static final StoredNumbers<ErrorCode> ERROR_CODES = new StoredNumbers<>(List.of(
             ErrorCode.ERR,

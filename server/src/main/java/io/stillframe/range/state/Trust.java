@@ -6,5 +6,12 @@ public enum Trust {
     /** The range's replicas differ, and no majority agrees yet. It goes on applying. */
     DISPUTED,
     /** A majority or an operator has contradicted it. That lasts until it has been copied again, or an operator chooses it. */
-    DIFFERS
+    DIFFERS,
+    /** A repair has added versions that its log does not explain. That lasts until they are gone, or it has been copied again. */
+    OVERTAKEN;
+
+    /** Whether its rows are known not to be the range's, so that it applies nothing more. */
+    public boolean isUnfit() {
+        return this == DIFFERS || this == OVERTAKEN;
+    }
 }

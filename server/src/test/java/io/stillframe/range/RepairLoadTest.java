@@ -1,0 +1,145 @@
+package io.stillframe.range;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.range.RepairPort.Founded;
+import io.stillframe.range.RepairPort.Saved;
+import io.stillframe.range.RepairPort.Site;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repair on node 3 adds a backup's versions to a survivor, for a new range from "m" to "w". */
+class RepairLoadTest {
+    private static final long RANGE = 2;
+    private static final RangeDescriptor HEIR =
+            new RangeDescriptor(100, 1_000_000, new Span(Key.of("m"), Key.of("w")), List.of(3), List.of(), false);
+
+    private final TestCluster cluster = new TestCluster();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSplitThatTheSurvivorAppliesAfterAnInterruptedLoadHasNoneOfItsRows(boolean crashes) {
+        cluster.put("n", "own");
+        interrupt(load("n", "o"), crashes);
+
+        cluster.change("a", cluster.splitAt("m"));
+        cluster.run(5000);
+        if (!cluster.node(3).ranges.integrity().damage().needs().toCopy().isEmpty()) {
+            cluster.node(3).ranges.discardData(RANGE);
+        }
+        cluster.put("p", "later");
+        cluster.run(20_000);
+        cluster.moveLease("n", 3);
+
+        assertThat(Stream.of("n", "o").map(cluster::get)).containsExactly("own", null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepairWithoutTheBackupKeepsNoRowOfAnInterruptedLoadAndAllOfTheSurvivors(boolean crashes) {
+        List<Long> history = IntStream.range(0, 12)
+                .mapToObj(i -> cluster.put("o", "x".repeat(500_000 + i)))
+                .toList();
+        Stream.of("n", "p", "q").forEach(key -> cluster.put(key, "own"));
+        loseTheOthers();
+        interrupt(load("n", "o", "oo", "q"), crashes);
+
+        Founded founded = found(buildOnSurvivor().orElseThrow(), Saved.NOTHING);
+
+        assertThat(Stream.of("n", "oo", "p", "q").map(cluster::get)).containsExactly("own", null, "own", "own");
+        assertThat(cluster.get("o").length()).isEqualTo(500_011);
+        for (int i = 0; i < history.size(); i++) {
+            Response.Values then = (Response.Values) cluster.ask(new Request.Get(List.of(Key.of("o")), history.get(i)));
+            assertThat(then.versions().getFirst().value().length).isEqualTo(500_000 + i);
+        }
+        assertThat(founded.fromBackup()).isFalse();
+    }
+
+    @Test
+    void aSurvivorIsNotUsedOnceTheValuesThatALoadReplacedMayHaveBeenCollected() {
+        cluster.put("n", "own");
+        loseTheOthers();
+        Site site = load("n");
+        cluster.node(3).store.raiseGcThreshold(cluster.node(3).ranges.now());
+        interrupt(site, false);
+
+        assertThat(buildOnSurvivor()).isEmpty();
+    }
+
+    @Test
+    void anIncrementThatIsQueuedOutsideTheNewRangeIsNotStored() {
+        cluster.change("w", cluster.splitAt("w"));
+        cluster.change("y", cluster.splitAt("y"));
+        cluster.delayRequests(request -> request.routingKey().equals(Key.of("y")));
+        List<Step> steps = Stream.of("a", "n", "w", "y")
+                .<Step>map(key -> new Step.Increment(Key.of(key), 30))
+                .toList();
+        Write undecided = new Write(List.of(), steps, false).withAnchor(Key.of("w"));
+        TestNode anchor = cluster.leader("w");
+        cluster.send(anchor, new Request.Attempt(8, 1, 0, anchor.ranges.now(), 0, new long[0], undecided));
+        cluster.run(100);
+        cluster.delayRequests(_ -> true);
+        Stream.of("a", "n")
+                .forEach(key -> cluster.send(cluster.node(1), cluster.attempt(new Step.Increment(Key.of(key), 1))));
+        loseTheOthers();
+
+        found(load("o"), new Saved(0, cluster.node(3).ranges.now(), List.of()));
+
+        assertThat(cluster.get("n")).isEqualTo("1");
+        assertThat(cluster.node(3).store.latest(Key.of("a")).isLive()).isFalse();
+    }
+
+    private void loseTheOthers() {
+        cluster.run(100);
+        cluster.cutOff(1);
+        cluster.cutOff(2);
+    }
+
+    private Site load(String... keys) {
+        cluster.run(100);
+        Site site = buildOnSurvivor().orElseThrow();
+        long now = cluster.node(3).ranges.now();
+        cluster.await(site.add(
+                Stream.of(keys)
+                        .map(key -> new Version(Key.of(key), now, "saved".getBytes(UTF_8)))
+                        .toList(),
+                0));
+        return site;
+    }
+
+    private void interrupt(Site site, boolean crashes) {
+        cluster.node(3).store.flush();
+        if (crashes) {
+            cluster.restart(3);
+        } else {
+            site.abandon();
+        }
+        cluster.run(3000);
+    }
+
+    private Optional<Site> buildOnSurvivor() {
+        return cluster.await(cluster.node(3).ranges.repairs().buildOn(RANGE, List.of(HEIR)));
+    }
+
+    private Founded found(Site site, Saved saved) {
+        CompletableFuture<Founded> founded = site.found(saved, List.of());
+        cluster.simulator.await("the new range", Duration.ofMinutes(1), founded::isDone);
+        return founded.join();
+    }
+}
