@@ -321,9 +321,10 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A removal just after a split cost the right half a replica](removal-just-after-a-split-costs-the-right-half-a-replica.md)
 - [A restore's fence hid a transaction's results](a-fence-hides-a-transactions-results.md)
 - [An outage of the store logged a stack trace every three seconds](an-outage-logs-a-stack-trace-every-three-seconds.md)
-- [A repair can undo a restore that had completed](repair-undoes-a-revived-restore.md) (open)
-- [A second repair forgets the first one's window](second-repair-forgets-the-first-window.md) (open)
-- [An abandoned repair can leave a backup's rows in a survivor](abandoned-repair-leaves-rows.md) (open)
+- [A repair undid a restore that had completed](repair-undoes-a-revived-restore.md)
+- [A repair cut a completed restore, and did not name it](repair-cuts-a-restore-silently.md)
+- [A second repair forgot the first one's window](second-repair-forgets-the-first-window.md)
+- [An interrupted repair left a backup's rows in a survivor](abandoned-repair-leaves-rows.md)
 - [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
 - [Backups were built on an old manifest that had gone bad](backups-built-on-an-old-bad-manifest.md)
 - [One full disk cost an incremental its history](one-full-disk-costs-an-incremental-its-history.md)

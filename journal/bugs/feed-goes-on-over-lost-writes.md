@@ -13,5 +13,4 @@ of a key's versions, and so inside the window; the cursor notes that, or such a 
 
 **Test.** `FeedInRepairTest`.
 
-**Cost.** A feed that had caught up scans again even if nothing was lost, since nobody can tell. A span that is lost a second time, with no survivor,
-forgets its first window. That matters only to a consumer that was away from before the first repair until after the second, within the retention.
+**Cost.** A feed that had caught up scans again even if nothing was lost, since nobody can tell. At first, [a second repair forgot the window](second-repair-forgets-the-first-window.md).

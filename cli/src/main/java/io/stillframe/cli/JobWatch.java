@@ -51,6 +51,9 @@ final class JobWatch {
         if (job.state() == JobState.CANCELLED) {
             throw new Failure("job " + job.job() + " was cancelled.");
         }
+        if (job.state() == JobState.UNKNOWN) {
+            throw new Failure("job " + job.job() + " may or may not have completed: " + job.error());
+        }
         if (job.state() != JobState.COMPLETE) {
             throw new Failure("job " + job.job() + " failed: " + job.error());
         }

@@ -1,10 +1,12 @@
 package io.stillframe.cli;
 
 import io.stillframe.archive.destination.Destinations;
+import io.stillframe.backup.api.RepairCalls.CutRestore;
 import io.stillframe.backup.api.RepairCalls.CutTransaction;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
@@ -120,6 +122,7 @@ final class RepairCommand extends ClusterAction {
         if (!plan.spans().isEmpty()) {
             lines.add(table(plan.spans()));
         }
+        lines.addAll(restores(plan.restores()));
         lines.addAll(plan.notes());
         return String.join("\n", lines);
     }
@@ -145,15 +148,32 @@ final class RepairCommand extends ClusterAction {
                     + (cut.size() > TRANSACTIONS_SHOWN_MAX ? ". Repeat the command with --json to see all." : ":"));
             lines.add(table.toString());
         }
+        lines.addAll(restores(report.restores()));
         return String.join("\n", lines);
+    }
+
+    private static List<String> restores(List<CutRestore> cut) {
+        if (cut.isEmpty()) {
+            return List.of();
+        }
+        Table table = new Table("JOB", "START", "END");
+        cut.forEach(
+                restore -> table.row(restore.job(), bound(restore.start(), "(first)"), bound(restore.end(), "(last)")));
+        return List.of(
+                "These restores or imports may keep only some of their rows. Run them again after the repair:",
+                table.toString());
+    }
+
+    private static Object bound(Key key, String open) {
+        return key.isEmpty() ? open : key;
     }
 
     private static String table(List<RepairedSpan> spans) {
         Table table = new Table("START", "END", "SOURCE", "NODE", "EXACT THROUGH", "LOST UNTIL");
         for (RepairedSpan span : spans) {
             table.row(
-                    span.start().isEmpty() ? "(first)" : span.start(),
-                    span.end().isEmpty() ? "(last)" : span.end(),
+                    bound(span.start(), "(first)"),
+                    bound(span.end(), "(last)"),
                     span.source(),
                     span.node(),
                     moment(span.exactThrough()),

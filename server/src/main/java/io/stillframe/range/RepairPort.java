@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** What {@code range repair} needs of one node's replicas. Any thread may call these methods, and none blocks. */
 public interface RepairPort {
@@ -76,12 +77,29 @@ public interface RepairPort {
     /** A period in which some keys cannot be read. It includes {@code since}, but not {@code until}. */
     record Closed(Span span, long since, long until) {}
 
+    /** What has become of a restore or an import. A survivor may have missed that. */
+    enum Fate {
+        COMPLETED,
+        /** It must find its keys closed. */
+        UNDOING,
+        UNDONE,
+        /** That was lost with the metadata group. */
+        UNKNOWN
+    }
+
+    record Restore(long job, Span span, Fate fate) {}
+
     /**
-     * A restore that has been given up.
+     * What the metadata group knows of the past of some keys.
      *
-     * @param done whether it has undone its work, which a survivor may have missed. If not, it must find its keys closed
+     * @param restores the fate of any other is unknown
+     * @param losses the periods of which earlier repairs may have lost versions
+     * @param forgottenUntil repairs before this time may be missing from those
      */
-    record Undoing(long job, Span span, boolean done) {}
+    record Past(List<Restore> restores, List<Closed> losses, long forgottenUntil) {
+
+        public static final Past NONE = new Past(List.of(), List.of(), 0);
+    }
 
     /**
      * What the versions that were added to a site amount to.
@@ -99,6 +117,7 @@ public interface RepairPort {
      *
      * @param exactThrough no write up to this timestamp is missing
      * @param openedAt every later write is stamped above this
+     * @param unsettled the restores of unknown fate that the survivor was in the middle of, and whose rows were kept
      */
     record Founded(
             long historyFrom,
@@ -106,7 +125,16 @@ public interface RepairPort {
             long openedAt,
             boolean fromSurvivor,
             boolean fromBackup,
-            List<Trace> traces) {}
+            List<Trace> traces,
+            List<Restore> unsettled) {
+
+        /** The periods of which a range over the span may lack versions. */
+        public List<Closed> lossesIn(Span span) {
+            return Stream.of(new Closed(span, 0, historyFrom), new Closed(span, exactThrough + 1, openedAt))
+                    .filter(period -> period.since() < period.until())
+                    .toList();
+        }
+    }
 
     /** New ranges in the making, which serve nothing. Make one call at a time, and end with one of the last two. */
     interface Site {
@@ -118,10 +146,10 @@ public interface RepairPort {
         boolean canTakeBackLoads();
 
         /**
-         * False if the survivor has rows of a restore that was undone since, and cannot be rid of them so that it agrees
+         * False if the survivor has rows of a restore that may have been undone since, and cannot be made to agree
          * with backups up to the time.
          */
-        boolean mayBeUsed(List<Undoing> restores, long through);
+        boolean mayBeUsed(List<Restore> restores, long through);
 
         /**
          * Takes the next versions of a backup. Backups come oldest first.
@@ -131,7 +159,7 @@ public interface RepairPort {
         CompletableFuture<Void> add(List<Version> versions, long reached);
 
         /** Completes once the ranges exist, on this node's disk. */
-        CompletableFuture<Founded> found(Saved saved, List<Undoing> restores);
+        CompletableFuture<Founded> found(Saved saved, Past past);
 
         /** Takes what was added out of a survivor. If that is impossible, it serves nothing until it has been copied again. */
         CompletableFuture<Void> abandon();

@@ -17,10 +17,14 @@ import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedInRepairTest {
 
@@ -77,12 +81,7 @@ class FeedInRepairTest {
     @Test
     void aFeedDoesNotSkipTheDeletesThatAFullBackupLeftOut() {
         form(5);
-        cluster.until(
-                () -> {
-                    Stream.of(3, 4, 5).forEach(id -> cluster.call(new Admin.MoveLease(key(0), id)));
-                    return new Admin.ListRanges(key(0));
-                },
-                list -> list.ranges().getFirst().replicas().equals(List.of(3, 4, 5)));
+        place(3, 4, 5);
         cluster.write(List.of(key(0), key(1)), 10);
         long beforeDelete = now();
         cluster.write(List.of(key(0)), -1);
@@ -95,6 +94,52 @@ class FeedInRepairTest {
 
         assertRefused(() -> changesSince(beforeDelete));
         assertThat(changesSince(full)).extracting(Version::key).containsExactly(key(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFeedThatWasAwayThroughTwoRepairsIsToldOfTheFirst(boolean metadataIsLostToo) {
+        form(8);
+        place(6, 7, 8);
+        cluster.completed(cluster.startFull());
+        Stream.of(7, 8)
+                .forEach(id -> simulator
+                        .network()
+                        .block(node(id).process().machine(), node(6).process().machine()));
+        pass(3);
+        long start = now();
+        cluster.write(List.of(key(0)), 10);
+        ChangePage given = firstPage(start, 100);
+        assertThat(given.versions()).hasSize(1);
+        Stream.of(7, 8).forEach(id -> node(id).cutPower());
+        repair(null, 7, 8);
+        cluster.until(Admin.GetStatus::new, status -> status.metaVoters().equals(List.of(1, 2, 3)));
+        cluster.call(new Admin.MoveLease(key(0), 3));
+        Set<Integer> lost = new TreeSet<>(cluster.until(
+                        () -> new Admin.ListRanges(key(0)),
+                        list -> list.ranges().getFirst().replicas().size() == 3)
+                .ranges()
+                .getFirst()
+                .replicas());
+        cluster.completed(cluster.startIncremental());
+        if (metadataIsLostToo) {
+            lost.addAll(List.of(1, 2, 3));
+        }
+        lost.forEach(id -> node(id).cutPower());
+
+        repair(TestCluster.URI, lost.toArray(Integer[]::new));
+
+        assertThat(cluster.contents()).isEmpty();
+        assertRefused(() -> pageAfter(given));
+    }
+
+    private void place(Integer... ids) {
+        cluster.until(
+                () -> {
+                    Stream.of(ids).forEach(id -> cluster.call(new Admin.MoveLease(key(0), id)));
+                    return new Admin.ListRanges(key(0));
+                },
+                list -> list.ranges().getFirst().replicas().equals(List.of(ids)));
     }
 
     private static void assertRefused(ThrowingCallable reading) {

@@ -138,7 +138,7 @@ class RepairLoadTest {
     }
 
     private Founded found(Site site, Saved saved) {
-        CompletableFuture<Founded> founded = site.found(saved, List.of());
+        CompletableFuture<Founded> founded = site.found(saved, RepairPort.Past.NONE);
         cluster.simulator.await("the new range", Duration.ofMinutes(1), founded::isDone);
         return founded.join();
     }

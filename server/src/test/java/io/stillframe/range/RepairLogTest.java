@@ -117,7 +117,7 @@ class RepairLogTest {
     }
 
     private void found(Site site) {
-        cluster.await(site.found(Saved.NOTHING, List.of()));
+        cluster.await(site.found(Saved.NOTHING, RepairPort.Past.NONE));
     }
 
     private void loseData(Site site) {

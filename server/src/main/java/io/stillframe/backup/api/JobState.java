@@ -9,7 +9,9 @@ public enum JobState {
     PAUSED,
     COMPLETE,
     FAILED,
-    CANCELLED;
+    CANCELLED,
+    /** A restore or an import has ended, and whether it completed was lost with the metadata group. */
+    UNKNOWN;
 
     public boolean isFinal() {
         return this != RUNNING && this != PAUSED;

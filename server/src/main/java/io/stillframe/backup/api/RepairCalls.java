@@ -46,6 +46,7 @@ public final class RepairCalls {
             List<Integer> lost,
             List<RepairedSpan> spans,
             List<CutTransaction> transactions,
+            List<CutRestore> restores,
             List<String> notes,
             long waitSeconds,
             @Nullable String waitingFor) {}
@@ -99,4 +100,7 @@ public final class RepairCalls {
      */
     public record CutTransaction(
             @JsonFormat(shape = JsonFormat.Shape.STRING) long timestamp, List<Key> keys) {}
+
+    /** A restore or an import that was not undone, and of whose rows between these keys only some may stand. */
+    public record CutRestore(long job, Key start, Key end) {}
 }

@@ -1,14 +1,26 @@
 package io.stillframe.backup.jobs;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RepairCalls.CutRestore;
 import io.stillframe.meta.Changes;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.range.RepairPort;
+import io.stillframe.range.RepairPort.Fate;
+import io.stillframe.range.RepairPort.Founded;
+import io.stillframe.range.RepairPort.Restore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What a repair of ranges needs of the jobs, and does to them. */
@@ -41,15 +53,48 @@ public record JobsInRepair(Coordinator coordinator) {
         });
     }
 
-    /** The restores that are undoing their work in the spans, or have undone it. */
-    public List<RepairPort.Undoing> undoingIn(List<Span> spans) {
+    /** The restores in the spans that write no more rows. */
+    public List<Restore> fatesIn(List<Span> spans) {
         return coordinator.all().stream()
-                .filter(job -> restores(job, spans) && !job.phase().isSteerable() && !job.succeeds())
-                .map(job -> new RepairPort.Undoing(job.id(), job.order().span(), job.phase() != Phase.ERASING))
+                .filter(job -> restores(job, spans) && !job.phase().isSteerable())
+                .map(job -> new Restore(job.id(), job.order().span(), fateOf(job)))
                 .toList();
     }
 
-    /** Has those start again, since the repair may bring back what they had undone. */
+    private static Fate fateOf(Job job) {
+        return switch (requireNonNull(job.outcome()).state()) {
+            case COMPLETE -> Fate.COMPLETED;
+            case FAILED, CANCELLED -> job.phase() == Phase.ERASING ? Fate.UNDOING : Fate.UNDONE;
+            case UNKNOWN, RUNNING, PAUSED -> Fate.UNKNOWN;
+        };
+    }
+
+    /** The restores that may lack rows in new ranges over the spans. A backup has none of a restore's rows until its end. */
+    public List<CutRestore> cutIn(List<Span> spans, Founded founded) {
+        SortedMap<Long, List<Span>> cut = founded.unsettled().stream()
+                .collect(groupingBy(Restore::job, TreeMap::new, mapping(Restore::span, toList())));
+        for (Job job : coordinator.all()) {
+            keptRowsUntil(job)
+                    .ifPresent(end -> cut.put(
+                            job.id(),
+                            end > founded.exactThrough() ? List.of(job.order().span()) : List.of()));
+        }
+        List<CutRestore> named = new ArrayList<>();
+        cut.forEach((job, parts) -> parts.stream()
+                .flatMap(part -> spans.stream().filter(part::overlaps).map(part::intersect))
+                .forEach(keys -> named.add(new CutRestore(job, keys.start(), keys.end()))));
+        return named;
+    }
+
+    /** A time after all rows of a restore that may have completed. */
+    private static OptionalLong keptRowsUntil(Job job) {
+        if (job.state() == JobState.UNKNOWN) {
+            return OptionalLong.of(requireNonNull(job.outcome()).at());
+        }
+        return job.succeeds() && job.plan() instanceof RestorePlan plan ? plan.visibleAt() : OptionalLong.empty();
+    }
+
+    /** Has the restores that are undoing their work start again, since the repair may bring back what they had undone. */
     public void restartUndoingIn(List<Span> spans) {
         restoresOf(spans)
                 .filter(job -> job.phase() == Phase.ERASING)

@@ -26,13 +26,13 @@ public record RevivedRestores(Coordinator coordinator, List<RunningRestore> save
         return !in(spans).isEmpty();
     }
 
-    /** Ends them, and leaves their keys as they are. */
-    public void endIn(List<Span> spans, long now) {
+    /** Ends them as of the newest backup, and leaves their keys as they are. */
+    public void endIn(List<Span> spans) {
         for (Job job : in(spans)) {
             Job ended = job.plan() instanceof RestorePlan plan
                     ? job.with(plan.withVisibleAt(endOf(job).orElseThrow()))
                     : job;
-            coordinator.save(ended.with(new Outcome(JobState.FAILED, now, Totals.NONE, REASON, null))
+            coordinator.save(ended.with(new Outcome(JobState.UNKNOWN, through, Totals.NONE, REASON, null))
                     .in(Phase.ENDED));
         }
     }

@@ -19,9 +19,9 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.Founded;
+import io.stillframe.range.RepairPort.Past;
 import io.stillframe.range.RepairPort.Saved;
 import io.stillframe.range.RepairPort.Site;
-import io.stillframe.range.RepairPort.Undoing;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ final class Builder {
             @Nullable RangeDescriptor survivor,
             Supply supply,
             long oldestRetained,
-            List<Undoing> restores)
+            Past past)
             implements Call<Founded> {}
 
     /** One span of one backup, and the time of the backup before it. */
@@ -131,7 +131,7 @@ final class Builder {
 
         private CompletableFuture<Founded> onSurvivor(Site site) {
             long through = order.supply().through();
-            if (!site.mayBeUsed(order.restores(), through)) {
+            if (!site.mayBeUsed(order.past().restores(), through)) {
                 return here(site.abandon()).thenCompose(_ -> anew());
             }
             if (site.sealedAt() >= through) {
@@ -176,7 +176,7 @@ final class Builder {
         }
 
         private CompletableFuture<Founded> finish(Site site, CompletableFuture<Saved> loaded) {
-            return abandonIfFailed(site, loaded.thenCompose(saved -> here(site.found(saved, order.restores()))));
+            return abandonIfFailed(site, loaded.thenCompose(saved -> here(site.found(saved, order.past()))));
         }
 
         private <T> CompletableFuture<T> abandonIfFailed(Site site, CompletableFuture<T> work) {

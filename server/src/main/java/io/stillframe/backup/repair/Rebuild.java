@@ -1,7 +1,9 @@
 package io.stillframe.backup.repair;
 
+import io.stillframe.backup.api.RepairCalls.CutRestore;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.backup.api.RepairCalls.Source;
+import io.stillframe.backup.jobs.JobsInRepair;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param survivor the replica on that node that they are built on, if any
  * @param outcome as planned, until it has an opening time
  * @param traces of the transactions that reached into these ranges from healthy ones
+ * @param restores those that the outcome cuts
  */
 record Rebuild(
         List<Integer> lost,
@@ -27,7 +30,8 @@ record Rebuild(
         @Nullable RangeDescriptor survivor,
         Supply supply,
         Founded outcome,
-        List<Trace> traces) {
+        List<Trace> traces,
+        List<CutRestore> restores) {
 
     String key() {
         return Term.rowKey(ranges.getFirst().id());
@@ -53,11 +57,24 @@ record Rebuild(
     }
 
     Rebuild with(Founded found) {
-        return new Rebuild(lost, node, ranges, survivor, supply, found, traces);
+        return new Rebuild(lost, node, ranges, survivor, supply, found, traces, restores);
     }
 
     Rebuild with(Supply other) {
-        return new Rebuild(lost, node, ranges, survivor, other.after(supply), outcome, traces);
+        return new Rebuild(lost, node, ranges, survivor, other.after(supply), outcome, traces, restores);
+    }
+
+    /** They are kept here, since a report outlasts the rows of jobs. */
+    Rebuild namingRestores(JobsInRepair jobs) {
+        return new Rebuild(lost, node, ranges, survivor, supply, outcome, traces, jobs.cutIn(spans(), outcome));
+    }
+
+    static List<CutRestore> restoresIn(List<Rebuild> rows) {
+        return rows.stream()
+                .flatMap(row -> row.restores.stream())
+                .sorted(Comparator.comparingLong(CutRestore::job).thenComparing(CutRestore::start))
+                .distinct()
+                .toList();
     }
 
     private Stream<RepairedSpan> lines() {

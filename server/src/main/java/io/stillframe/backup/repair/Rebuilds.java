@@ -6,8 +6,12 @@ import io.stillframe.backup.schedule.SchedulesInRepair;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Timestamps;
+import io.stillframe.range.RepairPort.Closed;
 import io.stillframe.range.RepairPort.Founded;
+import io.stillframe.range.RepairPort.Past;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.Collections;
@@ -35,11 +39,17 @@ final class Rebuilds {
     /** How long the report can be had again, once its period has left the retained history. */
     private static final Duration KEPT_FOR = Duration.ofDays(30);
 
+    private static final String REFOUNDINGS = "refoundings.1";
+    private static final String LAST = "last";
+
+    record Refounded(long at) {}
+
     private record Setback(String reason, int refusals) {}
 
     private final Term term;
     private final SchedulesInRepair schedules;
     private final MetaTable<Rebuild> table;
+    private final long refoundedAt;
     private final Map<String, Integer> asked = new HashMap<>();
     private final SortedMap<String, Setback> setbacks = new TreeMap<>();
 
@@ -47,11 +57,18 @@ final class Rebuilds {
         this.term = term;
         this.schedules = schedules;
         table = term.leader().table("rebuilds.1", Rebuild.class);
+        Refounded last = term.leader().table(REFOUNDINGS, Refounded.class).get(LAST);
+        refoundedAt = last == null ? 0 : last.at();
         term.leader().repeat(TICK, this::advance);
         term.leader().repeat(TICK, this::forgetOld);
         term.leader()
                 .addWarnings(() ->
                         unfinished().isEmpty() ? List.of() : List.of("`range repair` is waiting for " + waitingFor()));
+    }
+
+    /** The row that tells a refounded metadata group that it may not know of every repair so far. */
+    static Map<String, byte[]> noteRefounding(long now) {
+        return Map.of(REFOUNDINGS + "/" + LAST, Json.toBytes(new Refounded(now)));
     }
 
     List<Rebuild> all() {
@@ -91,7 +108,7 @@ final class Rebuilds {
                             row.outcome().exactThrough(),
                             until,
                             row.historyFrom(),
-                            changes.put(table, row.key(), row));
+                            changes.put(table, row.key(), row.namingRestores(schedules.jobs())));
             setbacks.remove(row.key());
         }
         schedules.unchainBefore(
@@ -112,6 +129,7 @@ final class Rebuilds {
                         term.time(),
                         planned.fromSurvivor(),
                         planned.fromBackup(),
+                        List.of(),
                         List.of()))));
             }
         }
@@ -132,11 +150,7 @@ final class Rebuilds {
     private void ask(Rebuild row) {
         asked.put(row.key(), row.node());
         Builder.BuildRanges order = new Builder.BuildRanges(
-                row.ranges(),
-                row.survivor(),
-                row.supply(),
-                term.leader().gcThreshold(),
-                schedules.jobs().undoingIn(row.spans()));
+                row.ranges(), row.survivor(), row.supply(), term.leader().gcThreshold(), pastOf(row.spans()));
         // An empty commit waits for the earlier ones. The next leader must know of the row before its ranges exist.
         term.leader()
                 .changes()
@@ -148,6 +162,15 @@ final class Rebuilds {
                     return Futures.delay(term.cluster().loop(), RETRY_PAUSE);
                 })
                 .whenComplete((_, _) -> asked.remove(row.key()));
+    }
+
+    private Past pastOf(List<Span> spans) {
+        List<Closed> losses = all().stream()
+                .filter(Rebuild::isFinished)
+                .flatMap(row -> row.spans().stream().flatMap(span -> row.outcome().lossesIn(span).stream()))
+                .filter(loss -> spans.stream().anyMatch(loss.span()::overlaps))
+                .toList();
+        return new Past(schedules.jobs().fatesIn(spans), losses, refoundedAt);
     }
 
     private void onFounded(String key, Founded founded) {

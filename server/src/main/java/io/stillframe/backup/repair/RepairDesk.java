@@ -204,6 +204,7 @@ public final class RepairDesk {
                             request.lost(),
                             Rebuild.report(planner.preview(loss, supply)),
                             List.of(),
+                            List.of(),
                             notes,
                             0,
                             "the repair to begin");
@@ -257,16 +258,18 @@ public final class RepairDesk {
                     Map<String, byte[]> amended =
                             Refounding.amendments(rows, group, order.view(), order.highestRangeId());
                     amended.putAll(JobsInRepair.skipIds(rows, order.highestJobId(), Refounding.ID_MARGIN));
+                    amended.putAll(Rebuilds.noteRefounding(ranges.now()));
                     return amended;
                 })
                 .thenApply(_ -> new Call.Ok());
     }
 
     private static RepairReport waiting(RepairReport plan, long seconds, @Nullable String what) {
-        return new RepairReport(plan.lost(), plan.spans(), plan.transactions(), plan.notes(), seconds, what);
+        return new RepairReport(
+                plan.lost(), plan.spans(), plan.transactions(), plan.restores(), plan.notes(), seconds, what);
     }
 
     private static RepairReport waiting(RepairRanges request, long seconds, String what) {
-        return new RepairReport(request.lost(), List.of(), List.of(), List.of(), seconds, what);
+        return new RepairReport(request.lost(), List.of(), List.of(), List.of(), List.of(), seconds, what);
     }
 }

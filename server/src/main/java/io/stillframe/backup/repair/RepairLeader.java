@@ -98,7 +98,9 @@ final class RepairLeader {
                 schedules.jobs().requireNoRestoreOf(dead);
             }
             planner.requireSources(supply);
-            List<Rebuild> rows = planner.preview(loss, supply);
+            List<Rebuild> rows = planner.preview(loss, supply).stream()
+                    .map(row -> row.namingRestores(schedules.jobs()))
+                    .toList();
             List<String> notes = new ArrayList<>(supply.notes());
             rows.stream()
                     .flatMap(row -> schedules.jobs().spoiltBy(row.outcome().exactThrough(), row.historyFrom()).stream())
@@ -106,7 +108,14 @@ final class RepairLeader {
                     .distinct()
                     .forEach(job ->
                             notes.add("Job " + job + " reads a state that cannot be brought back, and will fail."));
-            return new RepairReport(request.lost(), Rebuild.report(rows), List.of(), notes, 0, "the repair to begin");
+            return new RepairReport(
+                    request.lost(),
+                    Rebuild.report(rows),
+                    List.of(),
+                    Rebuild.restoresIn(rows),
+                    notes,
+                    0,
+                    "the repair to begin");
         });
     }
 
@@ -116,7 +125,7 @@ final class RepairLeader {
         return Futures.attempt(() -> supply(request))
                 .thenCompose(supply -> {
                     planner.requireSources(supply);
-                    revivedBeside(supply).endIn(dead, term.time());
+                    revivedBeside(supply).endIn(dead);
                     schedules.jobs().requireNoRestoreOf(dead);
                     return takeIds(planner.rangeCount())
                             .thenApply(ids -> planner.plan(ids, loss, supply, request.lost()));
@@ -202,6 +211,7 @@ final class RepairLeader {
                 request.lost(),
                 Rebuild.report(rows),
                 waitingFor == null ? CutTransactions.in(rows) : List.of(),
+                Rebuild.restoresIn(rows),
                 List.of(),
                 0,
                 waitingFor);

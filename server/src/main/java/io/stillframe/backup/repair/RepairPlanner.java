@@ -100,6 +100,7 @@ final class RepairPlanner {
                     0,
                     survivor != null,
                     supply.through() > sealedAt,
+                    List.of(),
                     List.of());
             rows.add(new Rebuild(
                     lost,
@@ -108,7 +109,8 @@ final class RepairPlanner {
                     survivor == null ? null : survivor.range(),
                     supply,
                     expected,
-                    tracesInto(lot.spans())));
+                    tracesInto(lot.spans()),
+                    List.of()));
         }
         return rows;
     }

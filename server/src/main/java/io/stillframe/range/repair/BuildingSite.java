@@ -14,9 +14,10 @@ import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.Closed;
 import io.stillframe.range.RepairPort.Founded;
+import io.stillframe.range.RepairPort.Past;
+import io.stillframe.range.RepairPort.Restore;
 import io.stillframe.range.RepairPort.Saved;
 import io.stillframe.range.RepairPort.Trace;
-import io.stillframe.range.RepairPort.Undoing;
 import io.stillframe.range.hold.Decision;
 import io.stillframe.range.hold.Holds;
 import io.stillframe.range.replica.Replica;
@@ -93,13 +94,21 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     @Override
-    public boolean mayBeUsed(List<Undoing> restores, long through) {
-        return undone(restores, false).stream()
-                .allMatch(period ->
-                        through <= sealedAt() && period.since() >= shop.store().gcThreshold());
+    public boolean mayBeUsed(List<Restore> restores, long through) {
+        List<ClosedPeriod> undone = undone(restores, false);
+        return through > sealedAt()
+                ? undone.isEmpty() && unsettled(restores, false).isEmpty()
+                : undone.stream()
+                        .allMatch(period -> period.since() >= shop.store().gcThreshold());
     }
 
-    private List<ClosedPeriod> undone(List<Undoing> restores, boolean withTail) {
+    private List<Restore> unsettled(List<Restore> restores, boolean withTail) {
+        return survivor == null
+                ? List.of()
+                : Heirs.unsettledIn(survivor.remains().state(withTail), restores);
+    }
+
+    private List<ClosedPeriod> undone(List<Restore> restores, boolean withTail) {
         return survivor == null ? List.of() : Heirs.undoneIn(survivor.remains().state(withTail), restores);
     }
 
@@ -153,7 +162,7 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     @Override
-    public CompletableFuture<Founded> found(Saved saved, List<Undoing> restores) {
+    public CompletableFuture<Founded> found(Saved saved, Past past) {
         return shop.onLoop(() -> {
             boolean withTail =
                     !overtaken && unmatched.stream().allMatch(version -> version.timestamp() > saved.through());
@@ -163,9 +172,9 @@ final class BuildingSite implements RepairPort.Site {
             return Futures.delay(
                             shop.node().loop(),
                             Duration.ofNanos(Math.clamp(retriesNanos, 0, Limits.RETRY_WINDOW_NANOS)))
-                    .thenCompose(_ -> takeBack(undone(restores, withTail)))
+                    .thenCompose(_ -> takeBack(undone(past.restores(), withTail)))
                     .thenCompose(_ -> shop.read(() -> lastVersions(withTail)))
-                    .thenCompose(versions -> open(saved, restores, withTail, versions));
+                    .thenCompose(versions -> open(saved, past, withTail, versions));
         });
     }
 
@@ -194,8 +203,7 @@ final class BuildingSite implements RepairPort.Site {
         return versions;
     }
 
-    private CompletableFuture<Founded> open(
-            Saved saved, List<Undoing> restores, boolean withTail, List<Version> versions) {
+    private CompletableFuture<Founded> open(Saved saved, Past past, boolean withTail, List<Version> versions) {
         if (!shop.clock().mayStampWrites()) {
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE, "node " + shop.node().id() + " does not know cluster time yet");
@@ -217,7 +225,7 @@ final class BuildingSite implements RepairPort.Site {
                 ? new Holds()
                 : inherit(former.peekAtHolds(), outdatesHolds(withTail), saved.through(), traces);
         List<RangeState> heirs = ranges.stream()
-                .map(range -> Heirs.of(range, LogPosition.first(openedAt), former, holds, closed, restores))
+                .map(range -> Heirs.of(range, LogPosition.first(openedAt), former, holds, closed, past.restores()))
                 .toList();
         Founded founded = new Founded(
                 historyFrom,
@@ -225,8 +233,14 @@ final class BuildingSite implements RepairPort.Site {
                 openedAt,
                 survivor != null,
                 saved.through() > sealedAt(),
-                traces);
-        heirs.forEach(heir -> Heirs.noteLoss(heir, founded));
+                traces,
+                unsettled(past.restores(), withTail));
+        List<Closed> losses = new ArrayList<>(past.losses());
+        losses.addAll(founded.lossesIn(Span.ALL));
+        if (survivor == null && past.forgottenUntil() > 0) {
+            losses.add(new Closed(Span.ALL, 0, Math.min(past.forgottenUntil(), openedAt)));
+        }
+        heirs.forEach(heir -> Heirs.noteLosses(heir, losses));
         List<Version> rows = List.of(new Version(recordOf(ranges.getFirst().id()), 0, Json.toBytes(founded)));
         return shop.succeed(survivor == null ? null : survivor.replica(), heirs, versions, rows)
                 .thenApply(_ -> founded);

@@ -5,11 +5,12 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.RepairPort;
+import io.stillframe.range.RepairPort.Fate;
+import io.stillframe.range.RepairPort.Restore;
 import io.stillframe.range.hold.Holds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The first states of the ranges that a repair makes. */
@@ -28,7 +29,7 @@ public final class Heirs {
             @Nullable RangeState former,
             Holds holds,
             List<RepairPort.Closed> closed,
-            List<RepairPort.Undoing> restores) {
+            List<Restore> restores) {
         long now = position.timestamp();
         Fences fences = fencesOf(former == null ? Fences.NONE : former.shape.fences(), closed, restores, now);
         RangeState heir = new RangeState(
@@ -42,22 +43,22 @@ public final class Heirs {
     }
 
     /** A fence that still stands is lifted, since its job may have done so in entries that are lost. */
-    private static Fences fencesOf(
-            Fences former, List<RepairPort.Closed> closed, List<RepairPort.Undoing> restores, long now) {
+    private static Fences fencesOf(Fences former, List<RepairPort.Closed> closed, List<Restore> restores, long now) {
         List<Fences.Fence> all = new ArrayList<>();
         for (Fences.Fence fence : former.all()) {
-            boolean stays = !fence.stands()
-                    || restores.stream()
-                            .anyMatch(restore -> !restore.done() && FenceToken.isSameJob(restore.job(), fence.job()));
-            long token = isUndone(fence, restores) ? FenceToken.ofUndoing(FenceToken.jobOf(fence.job())) : fence.job();
-            all.add(stays ? fence : new Fences.Fence(token, fence.span(), fence.since(), now));
+            Fate fate = fateOf(fence, restores);
+            long token = fate == Fate.UNDONE ? FenceToken.ofUndoing(FenceToken.jobOf(fence.job())) : fence.job();
+            all.add(
+                    !fence.stands() || fate == Fate.UNDOING
+                            ? fence
+                            : new Fences.Fence(token, fence.span(), fence.since(), now));
         }
         closed.forEach(
                 period -> all.add(new Fences.Fence(FenceToken.GATE, period.span(), period.since(), period.until())));
         all.add(new Fences.Fence(FenceToken.GATE, Span.ALL, now, now));
         Fences fences = new Fences(all);
-        for (RepairPort.Undoing restore :
-                restores.stream().filter(one -> !one.done()).toList()) {
+        for (Restore restore :
+                restores.stream().filter(one -> one.fate() == Fate.UNDOING).toList()) {
             fences = Objects.requireNonNullElse(
                     fences.raise(FenceToken.ofUndoing(restore.job()), restore.span(), now), fences);
         }
@@ -65,27 +66,40 @@ public final class Heirs {
     }
 
     /** Has the heir remember the periods of which it may lack versions. */
-    public static void noteLoss(RangeState heir, RepairPort.Founded founded) {
+    public static void noteLosses(RangeState heir, List<RepairPort.Closed> losses) {
         Span span = heir.shape.span();
-        List<Fences.Fence> periods = Stream.of(
-                        new Fences.Fence(FenceToken.LOSS, span, 0, founded.historyFrom()),
-                        new Fences.Fence(FenceToken.LOSS, span, founded.exactThrough() + 1, founded.openedAt()))
-                .filter(period -> period.since() < period.until())
+        List<Fences.Fence> periods = losses.stream()
+                .filter(loss -> loss.span().overlaps(span))
+                .map(loss -> new Fences.Fence(FenceToken.LOSS, loss.span().intersect(span), loss.since(), loss.until()))
+                .filter(period -> !heir.shape.fences().all().contains(period))
                 .toList();
         heir.shape = heir.shape.with(heir.shape.fences().plus(new Fences(periods)));
     }
 
     /** Where and since when the state has the rows of restores whose undoing it has missed. */
-    public static List<ClosedPeriod> undoneIn(RangeState state, List<RepairPort.Undoing> restores) {
+    public static List<ClosedPeriod> undoneIn(RangeState state, List<Restore> restores) {
         return state.shape.fences().all().stream()
-                .filter(fence -> fence.stands() && isUndone(fence, restores))
+                .filter(fence -> fence.stands() && fateOf(fence, restores) == Fate.UNDONE)
                 .map(fence -> new ClosedPeriod(fence.span(), fence.since(), fence.until(), true, false))
                 .toList();
     }
 
-    private static boolean isUndone(Fences.Fence fence, List<RepairPort.Undoing> restores) {
+    /** The restores that the state is in the middle of, and of which nobody knows how they ended. */
+    public static List<Restore> unsettledIn(RangeState state, List<Restore> restores) {
+        return state.shape.fences().all().stream()
+                .filter(fence ->
+                        fence.stands() && fence.job() != FenceToken.GATE && fateOf(fence, restores) == Fate.UNKNOWN)
+                .map(fence -> new Restore(FenceToken.jobOf(fence.job()), fence.span(), Fate.UNKNOWN))
+                .toList();
+    }
+
+    /** A job that has begun to undo its work can end in no other way. */
+    private static Fate fateOf(Fences.Fence fence, List<Restore> restores) {
         return restores.stream()
-                .anyMatch(restore -> restore.done() && FenceToken.isSameJob(restore.job(), fence.job()));
+                .filter(restore -> restore.fate() != Fate.UNKNOWN && FenceToken.isSameJob(restore.job(), fence.job()))
+                .map(Restore::fate)
+                .findFirst()
+                .orElse(FenceToken.undoes(fence.job()) ? Fate.UNDONE : Fate.UNKNOWN);
     }
 
     /** The highest id of a job that has ever fenced the range, or 0. */

@@ -1,0 +1,165 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.key;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.RepairCalls.CutRestore;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.RepairCalls.RepairReport;
+import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.backup.api.RepairCalls.Source;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.jobs.Phase;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A restore has completed, and a survivor of its range or of the metadata group has missed that. */
+class CompletedRestoreInRepairTest {
+
+    private static final int KEYS = 120;
+    private static final int VALUE_BYTES = 10_000;
+
+    private final Simulator simulator = new Simulator(1);
+    private final MemoryDestination destination = new MemoryDestination();
+    private final Archive archive = new Archive(destination.withoutFaults(), null);
+    private TestCluster cluster;
+    private List<Version> restored;
+    private long full;
+
+    @Test
+    void aSurvivorThatHasOnlyMissedTheLiftingOfTheFenceKeepsTheRows() {
+        form();
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 0 29 2 *", "0 30 * * * *", 0, false, true, Pace.USUAL, false));
+        awaitBackup();
+        JobInfo restore = startSlowRestore();
+        node(1).cutPower();
+        finishAllButTheLifting();
+        pass(2);
+        awaitBackup();
+        Stream.of(2, 3, 5, 6).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        RepairReport report = repair(2, 3, 5, 6);
+
+        assertThat(report.spans()).extracting(RepairedSpan::source).containsOnly(Source.SURVIVOR);
+        assertThat(cluster.contents()).hasSize(KEYS).isEqualTo(restored);
+        assertThat(cluster.ended(restore).state()).hasToString("unknown");
+    }
+
+    @Test
+    void theReportNamesARestoreThatHasLostRows() {
+        form();
+        JobInfo restore = startSlowRestore();
+        node(4).cutPower();
+        cluster.hurry(restore);
+        Stream.of(5, 6).forEach(id -> node(id).cutPower());
+        node(4).start();
+
+        RepairReport report = repair(5, 6);
+
+        assertThat(cluster.contents().size()).isLessThan(KEYS);
+        assertThat(report.restores()).containsExactly(new CutRestore(restore.job(), Key.of("key/"), Key.of("key0")));
+    }
+
+    @Test
+    void itDoesNotNameOneThatTheSurvivorSawToItsEnd() {
+        form();
+        cluster.hurry(startSlowRestore());
+        pass(1);
+        Stream.of(5, 6).forEach(id -> node(id).cutPower());
+
+        assertThat(repair(5, 6).restores()).isEmpty();
+        assertThat(cluster.contents()).isEqualTo(restored);
+    }
+
+    @Test
+    void itNamesOneThatOnlyTheSurvivorsFenceRemembers() {
+        form();
+        node(1).cutPower();
+        JobInfo restore = startSlowRestore();
+        Stream.of(5, 6)
+                .forEach(id -> simulator
+                        .network()
+                        .block(node(id).process().machine(), node(4).process().machine()));
+        cluster.hurry(restore);
+        Stream.of(2, 3, 5, 6).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        assertThat(repair(2, 3, 5, 6).restores()).extracting(CutRestore::job).containsExactly(restore.job());
+    }
+
+    /** The keys are backed up and then deleted. They are on nodes 4 to 6, and the last of those leads. */
+    private void form() {
+        cluster = new TestCluster(simulator, "a", 6, destination);
+        cluster.set("placement.balance", "off");
+        cluster.until(
+                () -> {
+                    Stream.of(4, 5, 6).forEach(id -> cluster.call(new Admin.MoveLease(key(0), id)));
+                    return new Admin.ListRanges(key(0));
+                },
+                list -> list.ranges().getFirst().replicas().equals(List.of(4, 5, 6)));
+        assertThat(cluster.status().metaVoters()).containsExactly(1, 2, 3);
+        cluster.load(KEYS, VALUE_BYTES);
+        restored = cluster.contents();
+        full = cluster.completed(cluster.startFull()).asOf();
+        cluster.write(IntStream.range(0, KEYS).mapToObj(TestCluster::key).toList(), -1);
+    }
+
+    private JobInfo startSlowRestore() {
+        cluster.set("restore.rate", "16KiB");
+        JobInfo restore = cluster.until(cluster.startReplace(full, "key/"), shown -> shown.doneBytes() > 0);
+        pass(1);
+        return restore;
+    }
+
+    /** The coordinator fixes the job's end, and then cannot reach the leaseholder. */
+    private void finishAllButTheLifting() {
+        pass(5);
+        TestNode coordinator = cluster.coordinator();
+        AtomicBoolean finishing = new AtomicBoolean();
+        simulator
+                .network()
+                .watchFrames((_, frame) ->
+                        finishing.compareAndSet(false, new String(frame, ISO_8859_1).contains(Phase.FINISHING.name())));
+        cluster.set("restore.rate", "unlimited");
+        simulator.await("the last row", Duration.ofMinutes(1), finishing::get);
+        simulator
+                .network()
+                .block(coordinator.process().machine(), node(6).process().machine());
+    }
+
+    private void awaitBackup() {
+        long now = node(4).ranges().now();
+        cluster.until(Admin.GetStatus::new, _ -> archive.list().getLast().asOf() >= now);
+    }
+
+    private RepairReport repair(Integer... lost) {
+        RepairRanges request = new RepairRanges(List.of(lost), null, null, false, false, true, false);
+        return cluster.until(() -> request, report -> report.waitingFor() == null);
+    }
+
+    private TestNode node(int id) {
+        return cluster.nodes.stream()
+                .filter(node -> node.id() == id)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void pass(int seconds) {
+        simulator.runFor(Duration.ofSeconds(seconds));
+    }
+}
