@@ -100,7 +100,18 @@ public final class Probation {
             return inDoubt ? awaited() : List.of();
         }
         boolean stuck = raft.isLogInDoubt() && raft.leader() == RangeDescriptor.NO_NODE;
-        return stuck ? needed(raft.members().voters()) : List.of();
+        return stuck ? neededToElect(raft.members().voters()) : List.of();
+    }
+
+    /**
+     * The candidate counts the votes, and may not know who is lost. So while all the others are there and still elect
+     * nobody, the lost are asked for again.
+     */
+    private List<Integer> neededToElect(List<Integer> voters) {
+        List<Integer> needed = needed(voters, node::isLost);
+        boolean allAreThere = node.lockouts.present().containsAll(needed)
+                && isMajority(voters, voter -> voter == node.self || needed.contains(voter));
+        return allAreThere ? needed(voters, _ -> false) : needed;
     }
 
     /** The voters that it still needs to hear from, of which its own log may not know. */
@@ -123,14 +134,14 @@ public final class Probation {
     }
 
     private List<Integer> awaited() {
-        return needed(standsAlone() ? node.allNodes() : voters()).stream()
+        return needed(standsAlone() ? node.allNodes() : voters(), node::isLost).stream()
                 .filter(voter -> !node.check.isFollowedBy(voter))
                 .toList();
     }
 
-    private List<Integer> needed(List<Integer> voters) {
+    private List<Integer> needed(List<Integer> voters, IntPredicate isLost) {
         List<Integer> others = voters.stream()
-                .filter(voter -> voter != node.self && !node.isLost(voter))
+                .filter(voter -> voter != node.self && !isLost.test(voter))
                 .toList();
         Alibi alibi = alibi();
         List<Integer> insiders = alibi == null
