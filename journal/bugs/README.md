@@ -200,6 +200,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 ## Old disks and reboots
 
 - **Open:** [A restart makes an old disk go while its ranges still need it](restart-sets-a-needed-old-disk-aside.md)
+- [A candidate that had forgotten `node lost` was never elected](candidate-that-forgot-node-lost-is-never-elected.md)
 - [One start without UTF-8 made every node set sound data aside](data-set-aside-when-its-real-path-is-not-ascii.md)
 - [A kill seconds after a rebooted node was whole stopped ranges](kill-long-after-a-reboot-stops-ranges.md)
 - [An old disk from a cluster's one-node days served, and lost writes](old-disk-from-one-node-days-serves-and-loses-writes.md)
@@ -295,6 +296,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Idle sockets without a certificate failed the health checks](idle-sockets-fail-the-health-checks.md)
 - [In a flood, a request had its connection reset and got no answer for 20 s](no-answer-for-20-s-after-a-connection-reset.md)
 - [Pipelined deletes of large values stalled a healthy range](pipelined-deletes-of-large-values-stall-a-range.md)
+- [Waiting writes kept out the outcome that they waited for](waiting-writes-keep-out-the-outcome-that-they-wait-for.md)
 
 ## Other
 

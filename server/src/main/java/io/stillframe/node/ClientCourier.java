@@ -23,10 +23,15 @@ final class ClientCourier implements Courier, AutoCloseable {
     /** It outlasts a prepare's wait for its keys. */
     private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
-    /** Prepares may wait for their keys, and must not fill the window through which the outcomes that free those keys go. */
+    /** What may wait for held keys must not fill the windows of the outcomes and inquiries that free those keys. */
     private enum Lane {
-        PREPARES,
-        OTHERS
+        WAITING,
+        OTHERS;
+
+        static Lane of(Request request) {
+            boolean mayWait = request instanceof Request.Prepare || !(request instanceof Request.OfTransaction);
+            return mayWait ? WAITING : OTHERS;
+        }
     }
 
     private final Loop loop;
@@ -60,8 +65,7 @@ final class ClientCourier implements Courier, AutoCloseable {
         if (closed) {
             return Futures.failed(ErrorCode.UNAVAILABLE, "the node is stopping");
         }
-        return clients.computeIfAbsent(request instanceof Request.Prepare ? Lane.PREPARES : Lane.OTHERS, open)
-                .send(request);
+        return clients.computeIfAbsent(Lane.of(request), open).send(request);
     }
 
     @Override

@@ -25,6 +25,13 @@ final class Backlogs {
     private final Backlog reads;
     private final Backlog smallWrites;
     private final Backlog largeRequests;
+
+    /** Reads and writes wait for held keys, and so must not take the room of the outcomes that free those. */
+    private final Backlog outcomes;
+
+    /** An outcome may wait for other transactions too, to learn its sums. An inquiry waits for none. */
+    private final Backlog inquiries;
+
     private final Backlog calls;
     private final Backlog cargo;
 
@@ -33,6 +40,8 @@ final class Backlogs {
         final Backlog.Part reads = Backlogs.this.reads.new Part();
         final Backlog.Part smallWrites = Backlogs.this.smallWrites.new Part();
         final Backlog.Part largeRequests = Backlogs.this.largeRequests.new Part();
+        final Backlog.Part outcomes = Backlogs.this.outcomes.new Part();
+        final Backlog.Part inquiries = Backlogs.this.inquiries.new Part();
         final Backlog.Part calls = Backlogs.this.calls.new Part();
         final Backlog.Part cargo = Backlogs.this.cargo.new Part();
 
@@ -40,6 +49,12 @@ final class Backlogs {
         Backlog.Part of(Request request, int size) {
             if (request instanceof Request.Load) {
                 return cargo;
+            }
+            if (request instanceof Request.Resolve) {
+                return outcomes;
+            }
+            if (request instanceof Request.Inquire) {
+                return inquiries;
             }
             if (size > Limits.SMALL_REQUEST_BYTES_MAX) {
                 return largeRequests;
@@ -54,6 +69,8 @@ final class Backlogs {
         reads = new Backlog(requests.branch("reads", fifth));
         smallWrites = new Backlog(requests.branch("writes", 2 * fifth));
         largeRequests = new Backlog(requests.branch("large requests", 2 * fifth));
+        outcomes = new Backlog(requests.branch("outcomes of transactions", Math.ceilDiv(fifth, 2)));
+        inquiries = new Backlog(requests.branch("inquiries about transactions", Math.ceilDiv(fifth, 4)));
         calls = new Backlog(memory.budget(Share.CALLS));
         cargo = new Backlog(memory.budget(Share.CARGO).branch("restored rows", Long.MAX_VALUE));
     }
