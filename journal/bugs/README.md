@@ -325,6 +325,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [An outage of the store logged a stack trace every three seconds](an-outage-logs-a-stack-trace-every-three-seconds.md)
 - [A repair undid a restore that had completed](repair-undoes-a-revived-restore.md)
 - [A repair cut a completed restore, and did not name it](repair-cuts-a-restore-silently.md)
+- [A refounded metadata group lost track of restores](refounded-group-loses-track-of-restores.md)
 - [A second repair forgot the first one's window](second-repair-forgets-the-first-window.md)
 - [An interrupted repair left a backup's rows in a survivor](abandoned-repair-leaves-rows.md)
 - [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)

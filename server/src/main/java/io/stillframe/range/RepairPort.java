@@ -55,6 +55,19 @@ public interface RepairPort {
     }
 
     /**
+     * A restore's fence or the gate, as some replica has it.
+     *
+     * @param span all keys once it is lifted, so that its pieces count as one
+     * @param liftedAt 0 while it stands
+     */
+    record FenceSeen(long token, Span span, long liftedAt) {
+
+        public boolean stands() {
+            return liftedAt == 0;
+        }
+    }
+
+    /**
      * One node's answer to {@link #examine}.
      *
      * @param served the spans whose leases it holds
@@ -72,7 +85,7 @@ public interface RepairPort {
             boolean leadsMetadata,
             boolean uncompared,
             long highestRangeId,
-            long highestJobId) {}
+            List<FenceSeen> fences) {}
 
     /** A period in which some keys cannot be read. It includes {@code since}, but not {@code until}. */
     record Closed(Span span, long since, long until) {}

@@ -3,10 +3,13 @@ package io.stillframe.backup;
 import static io.stillframe.backup.TestCluster.key;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.RepairCalls.CutRestore;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
@@ -17,16 +20,20 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.jobs.Phase;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restore has completed, and a survivor of its range or of the metadata group has missed that. */
+/** A survivor of a restore's range, or of the metadata group, has missed that restore's end. */
 class CompletedRestoreInRepairTest {
 
     private static final int KEYS = 120;
@@ -42,9 +49,7 @@ class CompletedRestoreInRepairTest {
     @Test
     void aSurvivorThatHasOnlyMissedTheLiftingOfTheFenceKeepsTheRows() {
         form();
-        cluster.call(new ScheduleCalls.CreateSchedule(
-                1, TestCluster.URI, null, "0 0 29 2 *", "0 30 * * * *", 0, false, true, Pace.USUAL, false));
-        awaitBackup();
+        schedule();
         JobInfo restore = startSlowRestore();
         node(1).cutPower();
         finishAllButTheLifting();
@@ -102,6 +107,92 @@ class CompletedRestoreInRepairTest {
         assertThat(repair(2, 3, 5, 6).restores()).extracting(CutRestore::job).containsExactly(restore.job());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theMetadataGroupLearnsFromALiftedFenceThatItsJobCompleted(boolean rangeIsLostToo) {
+        form();
+        JobInfo restore = startSlowRestore();
+        node(1).cutPower();
+        cluster.hurry(restore);
+        pass(1);
+        Integer[] lost = rangeIsLostToo ? new Integer[] {2, 3, 5, 6} : new Integer[] {2, 3};
+        Stream.of(lost).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        assertThat(repair(lost).restores()).isEmpty();
+
+        cluster.completed(restore);
+        assertThat(cluster.contents()).isEqualTo(restored);
+    }
+
+    @Test
+    void itLearnsTheSameOfOneThatWasUndone() {
+        form();
+        JobInfo restore = startSlowRestore();
+        node(1).cutPower();
+        cluster.ended(cluster.call(new JobCalls.CancelJob(restore.job())));
+        Stream.of(2, 3).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        repair(2, 3);
+
+        assertThat(cluster.ended(restore).state()).isEqualTo(JobState.FAILED);
+        assertThat(cluster.contents()).isEmpty();
+    }
+
+    @Test
+    void aRunningRestoreThatTheMetadataGroupForgetsIsNamedAndItsKeysOpenAgain() {
+        form();
+        node(1).cutPower();
+        JobInfo restore = startSlowRestore();
+        Stream.of(2, 3).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        RepairReport report = repair(2, 3);
+
+        assertThat(cluster.contents().size()).isLessThan(KEYS);
+        assertThat(report.restores()).containsExactly(new CutRestore(restore.job(), Key.of("key/"), Key.of("key0")));
+        cluster.hurry(startSlowRestore());
+        assertThat(cluster.contents()).isEqualTo(restored);
+    }
+
+    @Test
+    void noBackupFollowsOneThatLeftOutTheRowsOfAForgottenRestore() {
+        form();
+        node(1).cutPower();
+        JobInfo restore = startSlowRestore();
+        cluster.completed(cluster.startIncremental());
+        cluster.hurry(restore);
+        Stream.of(2, 3).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        repair(2, 3);
+
+        assertThatThrownBy(() -> cluster.completed(cluster.startIncremental())).hasMessageContaining("Take a full");
+    }
+
+    @Test
+    void aScheduleGoesOnFromAFullAfterAForgottenRestore() {
+        form();
+        schedule();
+        pass(5);
+        node(1).cutPower();
+        JobInfo restore = startSlowRestore();
+        awaitBackup();
+        cluster.hurry(restore);
+        Stream.of(2, 3).forEach(id -> node(id).cutPower());
+        long lostAt = node(4).ranges().now();
+        node(1).start();
+
+        repair(2, 3);
+        awaitBackup();
+
+        assertThat(archive.list()).anyMatch(backup -> backup.startsChain() && backup.asOf() > lostAt);
+        List<Version> saved = new ArrayList<>();
+        archive.liveKeys(archive.chain(null), Span.ALL).forEachRemaining(saved::add);
+        assertThat(Acknowledged.withoutTimestamps(saved)).hasSize(KEYS).isEqualTo(restored);
+    }
+
     /** The keys are backed up and then deleted. They are on nodes 4 to 6, and the last of those leads. */
     private void form() {
         cluster = new TestCluster(simulator, "a", 6, destination);
@@ -117,6 +208,12 @@ class CompletedRestoreInRepairTest {
         restored = cluster.contents();
         full = cluster.completed(cluster.startFull()).asOf();
         cluster.write(IntStream.range(0, KEYS).mapToObj(TestCluster::key).toList(), -1);
+    }
+
+    private void schedule() {
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 0 29 2 *", "0 30 * * * *", 0, false, true, Pace.USUAL, false));
+        awaitBackup();
     }
 
     private JobInfo startSlowRestore() {

@@ -99,6 +99,10 @@ public final class Coordinator {
         return times;
     }
 
+    Provenance provenance() {
+        return provenance;
+    }
+
     /** What a backup saves besides the keys. */
     public Configuration configuration() {
         return inheritance.own();

@@ -100,6 +100,10 @@ public record Job(
         return outcome != null && outcome.state() == JobState.COMPLETE;
     }
 
+    boolean isOutcomeUnknown() {
+        return outcome != null && outcome.state() == JobState.UNKNOWN;
+    }
+
     /** Whether it is a backup whose export ended long ago, and that has yet to store its manifest. */
     boolean isStuckAtManifest(long now) {
         return kind().isBackup()

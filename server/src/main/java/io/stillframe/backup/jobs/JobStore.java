@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class JobStore {
     private static final Knob DELETES_PER_COMMIT = Knob.limit("checkpoints deleted at once", 5_000);
 
+    static final String JOBS = "jobs.1";
     static final String IDS = "job-ids.1";
     private static final String ROUND_TIME_KEY = "highest";
 
@@ -35,7 +36,7 @@ final class JobStore {
 
     JobStore(Term term) {
         this.term = term;
-        this.jobs = term.leader().table("jobs.1", Job.class);
+        this.jobs = term.leader().table(JOBS, Job.class);
         this.checkpoints = term.leader().table("checkpoints.1", Output.class);
         this.summaries = term.leader().table("summaries.1", Summary.class);
         this.roundTimes = term.leader().table("round-time.1", RoundTime.class);

@@ -9,7 +9,6 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RepairCalls.CutRestore;
 import io.stillframe.meta.Changes;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.RepairPort.Fate;
@@ -17,7 +16,6 @@ import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.Restore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,25 +24,25 @@ import java.util.stream.Stream;
 /** What a repair of ranges needs of the jobs, and does to them. */
 public record JobsInRepair(Coordinator coordinator) {
 
-    /** The row that keeps a metadata group which has gone back in time from handing a job's id out again. */
-    public static Map<String, byte[]> skipIds(Map<String, byte[]> rows, long highestSeen, long margin) {
-        String name = JobStore.IDS + "/" + Counter.KEY;
-        byte[] row = rows.get(name);
-        long last = row == null ? 0 : Json.fromBytes(row, Counter.Row.class).value();
-        return Map.of(name, Json.toBytes(new Counter.Row(Math.max(last, highestSeen) + margin)));
-    }
-
     public LostWindows windows() {
         return coordinator.times().windows;
     }
 
-    /** A restore's checkpoints may count on rows that are lost. */
-    public void requireNoRestoreOf(List<Span> lost) {
-        if (coordinator.times().isGated()) {
+    /** No backup runs behind the gate, so one of this cluster's own shows that it had opened. */
+    public void requireRestored(long newestOwnBackup) {
+        if (coordinator.provenance().isGated() && newestOwnBackup == 0) {
             throw new StillframeException(
                     ErrorCode.ERR,
-                    "this cluster has yet to be restored, so it has nothing to repair. Start its nodes with empty directories, and run `stillframe init --restore` again");
+                    "no remaining node has seen this cluster's restore end. If it did end, name a collection with this cluster's own backups with --from. Otherwise start its nodes with empty directories, and run `stillframe init --restore` again");
         }
+    }
+
+    public void noteRestored() {
+        coordinator.provenance().noteOpened();
+    }
+
+    /** A restore's checkpoints may count on rows that are lost. */
+    public void requireNoRestoreOf(List<Span> lost) {
         restoresOf(lost).filter(job -> job.phase().isSteerable()).findFirst().ifPresent(job -> {
             throw new StillframeException(
                     ErrorCode.ERR,
@@ -88,7 +86,7 @@ public record JobsInRepair(Coordinator coordinator) {
 
     /** A time after all rows of a restore that may have completed. */
     private static OptionalLong keptRowsUntil(Job job) {
-        if (job.state() == JobState.UNKNOWN) {
+        if (job.isOutcomeUnknown()) {
             return OptionalLong.of(requireNonNull(job.outcome()).at());
         }
         return job.succeeds() && job.plan() instanceof RestorePlan plan ? plan.visibleAt() : OptionalLong.empty();

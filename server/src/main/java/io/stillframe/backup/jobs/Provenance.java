@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * journal/disaster-recovery.md.
  */
 final class Provenance {
-    private static final String KEY = "origin";
+    static final String KEY = "origin";
+    static final String OPENED = "opened.1";
+
+    /** A repair has found that the gate was lifted by this time, though the metadata group had missed that. */
+    record Opened(long by) {}
 
     /**
      * The last complete restore of all keys.
@@ -35,11 +39,13 @@ final class Provenance {
     private final Term term;
     private final JobStore store;
     private final MetaTable<Row> table;
+    private final MetaTable<Opened> opened;
 
     Provenance(Term term, JobStore store) {
         this.term = term;
         this.store = store;
         this.table = term.leader().table("origin.1", Row.class);
+        this.opened = term.leader().table(OPENED, Opened.class);
     }
 
     void serve() {
@@ -50,7 +56,13 @@ final class Provenance {
 
     /** Whether the cluster serves nothing, because it has yet to be restored. */
     boolean isGated() {
-        return term.leader().founding().gated() && table.get(KEY) == null;
+        return term.leader().founding().gated() && table.get(KEY) == null && opened.get(KEY) == null;
+    }
+
+    void noteOpened() {
+        if (isGated()) {
+            term.leader().changes().put(opened, KEY, new Opened(term.time())).commit();
+        }
     }
 
     /** Whether the restore began behind the gate, although a release before 0.6.0 planned it and its plan does not say so. */
@@ -62,7 +74,10 @@ final class Provenance {
             return false;
         }
         Row row = table.get(KEY);
-        return row == null || (row.job() == job.id() && row.liftedGate()) || allFailedBefore(job);
+        if (row == null) {
+            return isGated();
+        }
+        return (row.job() == job.id() && row.liftedGate()) || allFailedBefore(job);
     }
 
     /** Ids count from 1. A row that has expired may have been the recovery's. */

@@ -65,6 +65,9 @@ final class RestoreProcedure implements Procedure {
         if (isDryRun(job) && !job.phase().isSteerable()) {
             return completedFuture(job.in(Phase.ENDED)); // It was given up, and has nothing to undo.
         }
+        if (job.isOutcomeUnknown()) {
+            return completedFuture(job.in(Phase.ENDED)); // The repair lifts its fences.
+        }
         RestoreFences fences = new RestoreFences(term, times, job, run);
         return switch (job.phase()) {
             case PREPARING -> prepare(job, run, fences);
@@ -247,9 +250,10 @@ final class RestoreProcedure implements Procedure {
     }
 
     private CompletableFuture<Void> open(Job job, RestoreFences fences) {
+        boolean gated = provenance.isGated() || job.restore().closure() instanceof Closure.BehindGate;
         return inheritance
                 .take(job)
                 .thenCompose(_ -> fences.lift(fences.current()))
-                .thenCompose(_ -> provenance.isGated() ? fences.lift(fences.gate()) : CompletableFuture.allOf());
+                .thenCompose(_ -> gated ? fences.lift(fences.gate()) : CompletableFuture.allOf());
     }
 }

@@ -81,7 +81,7 @@ final class Diagnosis {
     private Diagnosis alsoServing(Diagnosis first) {
         List<Findings> both = new ArrayList<>(findings);
         first.findings.forEach(node -> both.addFirst(
-                new Findings(node.node(), node.served(), List.of(), List.of(), List.of(), false, false, 0, 0)));
+                new Findings(node.node(), node.served(), List.of(), List.of(), List.of(), false, false, 0, List.of())));
         return new Diagnosis(both, lost);
     }
 

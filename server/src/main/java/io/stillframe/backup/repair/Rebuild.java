@@ -69,9 +69,8 @@ record Rebuild(
         return new Rebuild(lost, node, ranges, survivor, supply, outcome, traces, jobs.cutIn(spans(), outcome));
     }
 
-    static List<CutRestore> restoresIn(List<Rebuild> rows) {
-        return rows.stream()
-                .flatMap(row -> row.restores.stream())
+    static List<CutRestore> restoresIn(List<Rebuild> rows, List<CutRestore> others) {
+        return Stream.concat(rows.stream().flatMap(row -> row.restores.stream()), others.stream())
                 .sorted(Comparator.comparingLong(CutRestore::job).thenComparing(CutRestore::start))
                 .distinct()
                 .toList();

@@ -6,7 +6,6 @@ import io.stillframe.backup.schedule.SchedulesInRepair;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.range.RepairPort.Closed;
@@ -39,11 +38,6 @@ final class Rebuilds {
     /** How long the report can be had again, once its period has left the retained history. */
     private static final Duration KEPT_FOR = Duration.ofDays(30);
 
-    private static final String REFOUNDINGS = "refoundings.1";
-    private static final String LAST = "last";
-
-    record Refounded(long at) {}
-
     private record Setback(String reason, int refusals) {}
 
     private final Term term;
@@ -53,22 +47,16 @@ final class Rebuilds {
     private final Map<String, Integer> asked = new HashMap<>();
     private final SortedMap<String, Setback> setbacks = new TreeMap<>();
 
-    Rebuilds(Term term, SchedulesInRepair schedules) {
+    Rebuilds(Term term, SchedulesInRepair schedules, long refoundedAt) {
         this.term = term;
         this.schedules = schedules;
         table = term.leader().table("rebuilds.1", Rebuild.class);
-        Refounded last = term.leader().table(REFOUNDINGS, Refounded.class).get(LAST);
-        refoundedAt = last == null ? 0 : last.at();
+        this.refoundedAt = refoundedAt;
         term.leader().repeat(TICK, this::advance);
         term.leader().repeat(TICK, this::forgetOld);
         term.leader()
                 .addWarnings(() ->
                         unfinished().isEmpty() ? List.of() : List.of("`range repair` is waiting for " + waitingFor()));
-    }
-
-    /** The row that tells a refounded metadata group that it may not know of every repair so far. */
-    static Map<String, byte[]> noteRefounding(long now) {
-        return Map.of(REFOUNDINGS + "/" + LAST, Json.toBytes(new Refounded(now)));
     }
 
     List<Rebuild> all() {

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.audit.DifferingReplicas;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
-import io.stillframe.backup.jobs.JobsInRepair;
+import io.stillframe.backup.jobs.RefoundedJobs;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
 import io.stillframe.backup.work.Archives;
@@ -23,6 +23,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.RepairPort;
+import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
 import io.stillframe.range.RepairPort.Remnant;
 import io.stillframe.range.clock.Timelines;
@@ -47,7 +48,13 @@ public final class RepairDesk {
     record RetireReplica(RangeDescriptor range, Key from) implements Call<Call.Ok> {}
 
     /** See {@link RepairPort#refoundMeta}. */
-    record RefoundMetadata(long formerGeneration, long epoch, ClusterView view, long highestRangeId, long highestJobId)
+    record RefoundMetadata(
+            long formerGeneration,
+            long epoch,
+            ClusterView view,
+            long highestRangeId,
+            List<Integer> lost,
+            List<FenceSeen> fences)
             implements Call<Call.Ok> {}
 
     private final Cluster cluster;
@@ -243,10 +250,11 @@ public final class RepairDesk {
                         .mapToLong(Findings::highestRangeId)
                         .max()
                         .orElseThrow(),
+                loss.lost(),
                 diagnosis.findings.stream()
-                        .mapToLong(Findings::highestJobId)
-                        .max()
-                        .orElseThrow());
+                        .flatMap(found -> found.fences().stream())
+                        .distinct()
+                        .toList());
         return cluster.call(node, order, CALL_TIMEOUT);
     }
 
@@ -257,8 +265,10 @@ public final class RepairDesk {
                 .refoundMeta(group, order.formerGeneration(), order.epoch(), rows -> {
                     Map<String, byte[]> amended =
                             Refounding.amendments(rows, group, order.view(), order.highestRangeId());
-                    amended.putAll(JobsInRepair.skipIds(rows, order.highestJobId(), Refounding.ID_MARGIN));
-                    amended.putAll(Rebuilds.noteRefounding(ranges.now()));
+                    long now = ranges.now();
+                    RefoundedJobs jobs = new RefoundedJobs(rows, order.fences(), Refounding.ID_MARGIN, now);
+                    amended.putAll(jobs.amendments());
+                    amended.putAll(Refoundings.note(now, order.lost(), jobs.forgotten()));
                     return amended;
                 })
                 .thenApply(_ -> new Call.Ok());

@@ -34,6 +34,7 @@ final class RepairLeader {
 
     private final Term term;
     private final SchedulesInRepair schedules;
+    private final Refoundings refoundings;
     private final Rebuilds rebuilds;
     private CompletableFuture<?> lastStep = CompletableFuture.allOf();
 
@@ -43,7 +44,8 @@ final class RepairLeader {
     RepairLeader(Term term, SchedulesInRepair schedules) {
         this.term = term;
         this.schedules = schedules;
-        this.rebuilds = new Rebuilds(term, schedules);
+        this.refoundings = new Refoundings(term, schedules);
+        this.rebuilds = new Rebuilds(term, schedules, refoundings.latest());
     }
 
     CompletableFuture<RepairReport> advance(AdvanceRepair call) {
@@ -63,6 +65,10 @@ final class RepairLeader {
         }
         return Diagnosis.take(term.cluster(), loss.survivors(), loss.lost()).thenCompose(diagnosis -> {
             List<Span> dead = diagnosis.dead();
+            if (diagnosis.unserved().isEmpty()) {
+                return (request.dryRun() ? CompletableFuture.allOf() : refoundings.liftFences(request.lost()))
+                        .thenApply(_ -> report(request, null));
+            }
             if (dead.isEmpty()) {
                 return completedFuture(awaitService(request, diagnosis));
             }
@@ -94,6 +100,7 @@ final class RepairLeader {
     private CompletableFuture<RepairReport> preview(
             RepairRanges request, Loss loss, RepairPlanner planner, List<Span> dead) {
         return supply(request).thenApply(supply -> {
+            schedules.jobs().requireRestored(supply.through());
             if (!revivedBeside(supply).areAnyIn(dead)) {
                 schedules.jobs().requireNoRestoreOf(dead);
             }
@@ -112,7 +119,7 @@ final class RepairLeader {
                     request.lost(),
                     Rebuild.report(rows),
                     List.of(),
-                    Rebuild.restoresIn(rows),
+                    Rebuild.restoresIn(rows, refoundings.cutWith(request.lost())),
                     notes,
                     0,
                     "the repair to begin");
@@ -124,7 +131,9 @@ final class RepairLeader {
         schedules.setPlanning(true);
         return Futures.attempt(() -> supply(request))
                 .thenCompose(supply -> {
+                    schedules.jobs().requireRestored(supply.through());
                     planner.requireSources(supply);
+                    schedules.jobs().noteRestored();
                     revivedBeside(supply).endIn(dead);
                     schedules.jobs().requireNoRestoreOf(dead);
                     return takeIds(planner.rangeCount())
@@ -179,10 +188,6 @@ final class RepairLeader {
 
     /** Dead replicas that are left would keep the new ranges from being copied to their nodes. */
     private RepairReport awaitService(RepairRanges request, Diagnosis diagnosis) {
-        List<Span> unserved = diagnosis.unserved();
-        if (unserved.isEmpty()) {
-            return report(request, null);
-        }
         List<RangeDescriptor> made =
                 rebuilds.all().stream().flatMap(row -> row.ranges().stream()).toList();
         for (Remnant remnant : diagnosis.ofKeys()) {
@@ -211,7 +216,7 @@ final class RepairLeader {
                 request.lost(),
                 Rebuild.report(rows),
                 waitingFor == null ? CutTransactions.in(rows) : List.of(),
-                Rebuild.restoresIn(rows),
+                Rebuild.restoresIn(rows, refoundings.cutWith(request.lost())),
                 List.of(),
                 0,
                 waitingFor);

@@ -62,9 +62,10 @@ public final class LocalRepairs implements RepairPort {
             long highestRange = replicas.all().stream()
                     .mapToLong(replica -> replica.id)
                     .reduce(shop.writer().highestBuriedId(), Math::max);
-            long highestJob = replicas.all().stream()
-                    .mapToLong(replica -> Heirs.highestJobIn(replica.shape()))
-                    .reduce(0, Math::max);
+            List<FenceSeen> fences = replicas.all().stream()
+                    .flatMap(replica -> Heirs.fencesIn(replica.shape()))
+                    .distinct()
+                    .toList();
             Replica group = replicas.get(RangeDescriptor.META_ID);
             boolean leadsMetadata = group != null && group.view().holdsLease();
             return shop.askWriter(stored -> new Findings(
@@ -80,7 +81,7 @@ public final class LocalRepairs implements RepairPort {
                     leadsMetadata,
                     !shop.damage().needs().uncompared().isEmpty(),
                     highestRange,
-                    highestJob));
+                    fences));
         });
     }
 

@@ -38,7 +38,7 @@ public final class FenceToken {
         return jobOf(token) == jobOf(other);
     }
 
-    static long jobOf(long token) {
+    public static long jobOf(long token) {
         return Math.abs(token) & JOB_MASK;
     }
 }

@@ -11,6 +11,7 @@ import io.stillframe.range.hold.Holds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The first states of the ranges that a repair makes. */
@@ -102,13 +103,14 @@ public final class Heirs {
                 .orElse(FenceToken.undoes(fence.job()) ? Fate.UNDONE : Fate.UNKNOWN);
     }
 
-    /** The highest id of a job that has ever fenced the range, or 0. */
-    public static long highestJobIn(RangeShape shape) {
+    /** Those of restores and the gate, without what repairs have noted among them. */
+    public static Stream<RepairPort.FenceSeen> fencesIn(RangeShape shape) {
         return shape.fences().all().stream()
-                .filter(fence -> fence.job() != FenceToken.GATE && fence.job() != FenceToken.LOSS)
-                .mapToLong(fence -> FenceToken.jobOf(fence.job()))
-                .max()
-                .orElse(0);
+                .filter(fence -> fence.job() != FenceToken.LOSS && fence.until() > 0)
+                .filter(fence -> fence.job() != FenceToken.GATE || fence.since() == 0)
+                .map(fence -> fence.stands()
+                        ? new RepairPort.FenceSeen(fence.job(), fence.span(), 0)
+                        : new RepairPort.FenceSeen(fence.job(), Span.ALL, fence.until()));
     }
 
     /** When the key's range was last repaired, or 0. An empty period among its fences notes that, through splits and merges. */

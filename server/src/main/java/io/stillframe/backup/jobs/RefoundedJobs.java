@@ -1,0 +1,114 @@
+package io.stillframe.backup.jobs;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.work.Totals;
+import io.stillframe.protocol.Json;
+import io.stillframe.range.RepairPort.FenceSeen;
+import io.stillframe.range.state.FenceToken;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Brings the jobs of a metadata group that has gone back in time up to what the ranges' fences show. It amends their rows
+ * before any coordinator runs, since that could repeat or undo a restore that has ended.
+ */
+public final class RefoundedJobs {
+
+    private static final String COUNTS_LOST = "its counts were lost with the metadata group";
+    private static final String REASON_LOST =
+            "it failed or was cancelled, and the reason was lost with the metadata group";
+    private static final String PROGRESS_LOST = "how far it had come was lost with the metadata group";
+
+    private final Map<String, byte[]> amendments = new TreeMap<>();
+    private final List<FenceSeen> forgotten = new ArrayList<>();
+    private final long now;
+
+    /** No id up to {@code idMargin} above the highest one that is known is handed out again. */
+    public RefoundedJobs(Map<String, byte[]> rows, List<FenceSeen> fences, long idMargin, long now) {
+        this.now = now;
+        String counter = JobStore.IDS + "/" + Counter.KEY;
+        byte[] counted = rows.get(counter);
+        long lastId =
+                counted == null ? 0 : Json.fromBytes(counted, Counter.Row.class).value();
+        Map<Long, List<FenceSeen>> byJob = fences.stream()
+                .filter(fence -> fence.token() != FenceToken.GATE)
+                .collect(groupingBy(fence -> FenceToken.jobOf(fence.token()), TreeMap::new, toList()));
+        put(counter, new Counter.Row(byJob.keySet().stream().reduce(lastId, Math::max) + idMargin));
+        byJob.forEach((id, own) -> {
+            byte[] row = rows.get(rowOf(id));
+            if (row != null) {
+                catchUp(Json.fromBytes(row, Job.class), own);
+            } else if (id > lastId) {
+                forgotten.addAll(own);
+            }
+        });
+        List<FenceSeen> gates = fences.stream()
+                .filter(fence -> fence.token() == FenceToken.GATE)
+                .toList();
+        if (!gates.stream().allMatch(FenceSeen::stands)) {
+            put(Provenance.OPENED + "/" + Provenance.KEY, new Provenance.Opened(now));
+            if (!forgotten.isEmpty()) {
+                forgotten.addAll(gates);
+            }
+        }
+    }
+
+    /** The rows to set. */
+    public Map<String, byte[]> amendments() {
+        return amendments;
+    }
+
+    /** The fences that no job will lift, and of whose periods no backup would be told. */
+    public List<FenceSeen> forgotten() {
+        return forgotten;
+    }
+
+    /** A fence is lifted only once its job's end is fixed, with that time, and with a token that tells how it ended. */
+    private void catchUp(Job job, List<FenceSeen> fences) {
+        RestorePlan plan = job.plan() instanceof RestorePlan known ? known : null;
+        if (job.hasEnded() || (plan != null && plan.visibleAt().isPresent())) {
+            return;
+        }
+        Optional<FenceSeen> lifted =
+                fences.stream().filter(fence -> !fence.stands()).min(Comparator.comparingLong(FenceSeen::liftedAt));
+        if (plan == null
+                || job.phase() == Phase.FENCING
+                || (lifted.isPresent() && job.order().mode() == RestoreMode.FOLLOW)) {
+            // It lacks its baseline, or the time that a standby had reached.
+            forgotten.addAll(fences);
+            finish(
+                    plan == null ? job : job.with(plan.withVisibleAt(now)),
+                    outcome(JobState.UNKNOWN, now, PROGRESS_LOST));
+        } else if (lifted.isPresent()) {
+            long end = lifted.get().liftedAt();
+            Outcome shown = FenceToken.undoes(lifted.get().token())
+                    ? outcome(JobState.FAILED, end, REASON_LOST)
+                    : outcome(JobState.COMPLETE, end, COUNTS_LOST);
+            finish(job.with(plan.withVisibleAt(end)), job.outcome() == null ? shown : job.outcome());
+        }
+    }
+
+    private static Outcome outcome(JobState state, long at, String note) {
+        return new Outcome(state, at, Totals.NONE, note, null);
+    }
+
+    private void finish(Job job, Outcome outcome) {
+        put(rowOf(job.id()), job.with(outcome).in(job.phase() == Phase.UNFENCING ? Phase.UNFENCING : Phase.FINISHING));
+    }
+
+    private static String rowOf(long job) {
+        return JobStore.JOBS + "/" + Term.rowKey(job);
+    }
+
+    private void put(String name, Object row) {
+        amendments.put(name, Json.toBytes(row));
+    }
+}

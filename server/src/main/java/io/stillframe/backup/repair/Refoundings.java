@@ -1,0 +1,122 @@
+package io.stillframe.backup.repair;
+
+import io.stillframe.audit.SpanSet;
+import io.stillframe.backup.api.RepairCalls.CutRestore;
+import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.restore.Fence;
+import io.stillframe.backup.restore.SpanWalk;
+import io.stillframe.backup.schedule.SchedulesInRepair;
+import io.stillframe.meta.Changes;
+import io.stillframe.meta.MetaTable;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Span;
+import io.stillframe.range.RepairPort.FenceSeen;
+import io.stillframe.range.state.FenceToken;
+import io.stillframe.runtime.Futures;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Makes up for what the metadata group forgot each time that it was refounded. */
+final class Refoundings {
+
+    private static final String TABLE = "refoundings.1";
+
+    /**
+     * One refounding.
+     *
+     * @param forgotten the fences of restores that the group has lost track of
+     * @param mustEndChains whether it has yet to keep every later backup from following an earlier one
+     */
+    record Row(long at, List<Integer> lost, List<FenceSeen> forgotten, boolean mustEndChains) {}
+
+    private final Term term;
+    private final MetaTable<Row> table;
+
+    Refoundings(Term term, SchedulesInRepair schedules) {
+        this.term = term;
+        table = term.leader().table(TABLE, Row.class);
+        rows().filter(Row::mustEndChains).toList().forEach(row -> endChains(row, schedules));
+    }
+
+    /** The row that the group is refounded with. */
+    static Map<String, byte[]> note(long now, List<Integer> lost, List<FenceSeen> forgotten) {
+        return Map.of(TABLE + "/" + now, Json.toBytes(new Row(now, lost, forgotten, !forgotten.isEmpty())));
+    }
+
+    /** A backup may have left out a forgotten restore's rows, and no incremental would know to take them in. */
+    private void endChains(Row row, SchedulesInRepair schedules) {
+        long at = row.at();
+        Changes changes =
+                term.leader().changes().put(table, Long.toString(at), new Row(at, row.lost(), row.forgotten(), false));
+        schedules.jobs().noteWindow("refounded-" + at, at, at, at, changes);
+        schedules.unchainBefore(at, changes);
+        changes.commit();
+    }
+
+    /** The time of the last one, or 0. The group may not know of every repair before that. */
+    long latest() {
+        return rows().mapToLong(Row::at).max().orElse(0);
+    }
+
+    /** Opens the keys of the forgotten restores as they are. It needs every range to serve, and is safe to repeat. */
+    CompletableFuture<?> liftFences(List<Integer> lost) {
+        List<FenceSeen> standing = forgottenWith(lost).filter(FenceSeen::stands).toList();
+        return standing.isEmpty()
+                ? CompletableFuture.allOf()
+                : term.cluster()
+                        .now()
+                        .thenCompose(now -> Futures.all(
+                                standing.stream().map(seen -> lift(seen, now)).toList()));
+    }
+
+    /** A token that a replica had not yet seen replaced is refused. The newer one is lifted in its own turn. */
+    private CompletableFuture<Void> lift(FenceSeen seen, long now) {
+        Fence fence = new Fence(term.sender(), seen.token());
+        return SpanWalk.over(
+                        term.cluster().loop(),
+                        seen.span(),
+                        term.leader().routes(seen.span()),
+                        span -> fence.lift(span, now),
+                        () -> false)
+                .exceptionallyCompose(failure -> Futures.codeOf(failure) == ErrorCode.RESTORING
+                        ? CompletableFuture.allOf()
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The forgotten restores that no range has seen end. */
+    List<CutRestore> cutWith(List<Integer> lost) {
+        List<CutRestore> cut = new ArrayList<>();
+        forgottenWith(lost)
+                .collect(Collectors.groupingBy(
+                        fence -> FenceToken.jobOf(fence.token()), TreeMap::new, Collectors.toList()))
+                .forEach((job, fences) -> {
+                    if (fences.stream().allMatch(FenceSeen::stands)) {
+                        unionOf(fences).forEach(span -> cut.add(new CutRestore(job, span.start(), span.end())));
+                    }
+                });
+        return cut;
+    }
+
+    private static List<Span> unionOf(List<FenceSeen> fences) {
+        SpanSet open = new SpanSet(List.of(Span.ALL));
+        fences.forEach(fence -> open.remove(fence.span()));
+        SpanSet fenced = new SpanSet(List.of(Span.ALL));
+        open.spans().forEach(fenced::remove);
+        return fenced.spans();
+    }
+
+    private Stream<FenceSeen> forgottenWith(List<Integer> lost) {
+        return rows().filter(row -> !Collections.disjoint(row.lost(), lost)).flatMap(row -> row.forgotten().stream());
+    }
+
+    private Stream<Row> rows() {
+        return table.rows().values().stream();
+    }
+}
