@@ -32,6 +32,11 @@ Applying the tail in place could not be undone. It is therefore replayed into me
 versions. If the two agree up to the backup's time, the whole tail counts, with its receipts and holds. Otherwise the backup wins. `exact_through` never
 counts the tail, so after a restart the report is more gloomy than the truth.
 
+Memory alone had no bound: 80 small `APPEND`s to one value of 500 kB make 40 MB of versions. Since [added versions can be taken out](bugs/abandoned-repair-leaves-rows.md),
+a tail of over 8 MiB goes into the store, and the backups are read once more to be compared with it there. Cutting the tail at a limit would lose acknowledged writes, and keeping
+only hashes would still grow with the log. Short tails stay in memory, since nothing can be taken out of a survivor that is older than the retained history. For the same reason,
+such a survivor's long tail is refused at a sixteenth of the heap.
+
 Versions from a backup come without receipts, so a retry would apply an increment twice. A floor on retries in the range's state would have
 changed a stored format. The range waits out the 30 s of the retry window instead, which an operator has usually spent already.
 

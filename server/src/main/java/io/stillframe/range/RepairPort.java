@@ -155,8 +155,16 @@ public interface RepairPort {
         /** It has every version up to this timestamp. That is 0 unless it stands on a replica's rows. */
         long sealedAt();
 
-        /** False if a survivor is older than the retained history, and so is spent if a load fails midway. */
-        boolean canTakeBackLoads();
+        /**
+         * Whether the backups must be read once before any is added: to judge a log that is too long for memory, or since the
+         * survivor is older than the retained history, and would be spent by a load that fails midway.
+         */
+        boolean needsRehearsal();
+
+        /** Like {@link #add}, but stores nothing. */
+        CompletableFuture<Void> rehearse(List<Version> versions, long reached);
+
+        CompletableFuture<Void> endRehearsal(long through);
 
         /**
          * False if the survivor has rows of a restore that may have been undone since, and cannot be made to agree

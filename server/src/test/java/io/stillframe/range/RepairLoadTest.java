@@ -2,6 +2,7 @@ package io.stillframe.range;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -15,6 +16,7 @@ import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.Saved;
 import io.stillframe.range.RepairPort.Site;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +105,67 @@ class RepairLoadTest {
 
         assertThat(cluster.get("n")).isEqualTo("1");
         assertThat(cluster.node(3).store.latest(Key.of("a")).isLive()).isFalse();
+    }
+
+    @Test
+    void aLargeTailWaitsInTheStoreAndCountsIfTheBackupsAgree() {
+        List<Version> tail = logLargeTail();
+        Site site = buildOnSurvivor().orElseThrow();
+        assertThat(cluster.node(3).store.latest(Key.of("n")).timestamp())
+                .isEqualTo(tail.getLast().timestamp());
+
+        foundWith(site, tail.subList(0, 40), tail.get(39).timestamp());
+
+        assertThat(cluster.get("n").length()).isEqualTo(500_080);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLargeTailIsTakenOutAgainIfTheBackupsLackOneOfItsVersions(boolean haveAnotherInstead) {
+        List<Version> tail = logLargeTail();
+        long through = tail.get(39).timestamp();
+        List<Version> saved = new ArrayList<>(tail.subList(0, 39));
+        if (haveAnotherInstead) {
+            saved.add(new Version(Key.of("o"), through, new byte[1]));
+        }
+
+        foundWith(buildOnSurvivor().orElseThrow(), saved, through);
+
+        assertThat(cluster.get("n").length()).isEqualTo(500_039);
+    }
+
+    private void foundWith(Site site, List<Version> saved, long through) {
+        assertThat(site.needsRehearsal()).isTrue();
+        cluster.await(site.rehearse(saved, 0));
+        cluster.await(site.endRehearsal(through));
+        cluster.await(site.add(saved, 0));
+        found(site, new Saved(0, through, List.of()));
+    }
+
+    @Test
+    void aTailThatFitsNeitherTheHeapNorAStoreThatCanTakeItBackIsRefused() {
+        logLargeTail();
+        cluster.node(3).process.setHeapBytes(256 << 20);
+        cluster.node(3).store.raiseGcThreshold(cluster.node(3).ranges.now());
+
+        assertThatThrownBy(this::buildOnSurvivor).hasMessageContaining("larger heap");
+    }
+
+    /** Node 3 logs 40 MB of versions in 80 small entries, and does not hear that they were committed. Gives the versions. */
+    private List<Version> logLargeTail() {
+        cluster.put("n", "x".repeat(500_000));
+        cluster.run(100);
+        buildOnSurvivor();
+        List<Version> tail = new ArrayList<>();
+        for (int i = 0; i < 80; i++) {
+            cluster.ask(cluster.attempt(new Step.Append(Key.of("n"), new byte[] {'y'})));
+            tail.add(cluster.node(1).store.latest(Key.of("n")));
+        }
+        loseTheOthers();
+        cluster.node(3).store.flush();
+        cluster.restart(3);
+        cluster.run(3000);
+        return tail;
     }
 
     private void loseTheOthers() {

@@ -143,8 +143,10 @@ final class Builder {
                                     lineage.between(cluster.clusterId(), site.sealedAt(), through))))
                     .thenCompose(later -> {
                         if (later.isPresent()) {
-                            CompletableFuture<?> readable =
-                                    site.canTakeBackLoads() ? CompletableFuture.allOf() : rehearse(later.get());
+                            CompletableFuture<?> readable = site.needsRehearsal()
+                                    ? load(later.get(), site::rehearse)
+                                            .thenCompose(saved -> here(site.endRehearsal(saved.through())))
+                                    : CompletableFuture.allOf();
                             return finish(site, readable.thenCompose(_ -> load(later.get(), site::add)));
                         }
                         // Across a gap, the backups do not say which of the survivor's keys were deleted.

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** New ranges in the making: a survivor's rows or none, then what backups add to those, then the survivor's log. */
 final class BuildingSite implements RepairPort.Site {
 
-    private record Survivor(Replica replica, Remains remains) {}
+    private record Survivor(Replica replica, Remains remains, SpilledTail spilled) {}
 
     private final Workshop shop;
     private final List<RangeDescriptor> ranges;
@@ -72,9 +72,11 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     static CompletableFuture<RepairPort.Site> on(Workshop shop, Replica source, List<RangeDescriptor> ranges) {
-        return shop.read(() -> new Remains(shop.store(), source.id))
-                .thenCompose(remains -> shop.replay(source, remains, source.appliedIndex())
-                        .thenApply(_ -> new BuildingSite(shop, ranges, new Survivor(source, remains))));
+        return shop.read(() -> new Remains(shop.store(), source.id)).thenCompose(remains -> {
+            SpilledTail spilled = new SpilledTail(shop, source, remains, key -> holds(ranges, key));
+            return spilled.replay()
+                    .thenApply(_ -> new BuildingSite(shop, ranges, new Survivor(source, remains, spilled)));
+        });
     }
 
     /** The system row that says how a site's first range began. */
@@ -88,9 +90,25 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     @Override
-    public boolean canTakeBackLoads() {
-        return survivor == null
-                || Retraction.isPossible(survivor.remains(), shop.store().gcThreshold());
+    public boolean needsRehearsal() {
+        return survivor != null
+                && (survivor.spilled().isStored()
+                        || !Retraction.isPossible(
+                                survivor.remains(), shop.store().gcThreshold()));
+    }
+
+    @Override
+    public CompletableFuture<Void> rehearse(List<Version> versions, long reached) {
+        return shop.read(() -> {
+                    requireNonNull(survivor).spilled().compare(versions, reached);
+                    return true;
+                })
+                .thenRun(() -> {});
+    }
+
+    @Override
+    public CompletableFuture<Void> endRehearsal(long through) {
+        return shop.onLoop(() -> requireNonNull(survivor).spilled().judge(through));
     }
 
     @Override
@@ -122,7 +140,9 @@ final class BuildingSite implements RepairPort.Site {
                     shop,
                     requireNonNull(survivor).replica(),
                     period,
-                    survivor.remains().appliedAt());
+                    survivor.spilled().isStored()
+                            ? survivor.remains().replayed().timestamp()
+                            : survivor.remains().appliedAt());
             done = done.thenCompose(_ -> reversal.run());
         }
         return done;
@@ -137,6 +157,9 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     private List<Version> toStore(List<Version> versions, long reached) {
+        if (survivor != null && survivor.spilled().isStored()) {
+            return List.of(); // The rehearsal has found them all there.
+        }
         long storedUpTo =
                 Math.max(reached, survivor == null ? 0 : survivor.remains().appliedAt());
         List<Version> news = new ArrayList<>();
@@ -164,8 +187,9 @@ final class BuildingSite implements RepairPort.Site {
     @Override
     public CompletableFuture<Founded> found(Saved saved, Past past) {
         return shop.onLoop(() -> {
-            boolean withTail =
-                    !overtaken && unmatched.stream().allMatch(version -> version.timestamp() > saved.through());
+            boolean withTail = !overtaken
+                    && (survivor == null || !survivor.spilled().isContradicted())
+                    && unmatched.stream().allMatch(version -> version.timestamp() > saved.through());
             long retriesNanos = withTail
                     ? 0
                     : newestAdded + Limits.RETRY_WINDOW_NANOS - shop.clock().now();
@@ -220,6 +244,7 @@ final class BuildingSite implements RepairPort.Site {
         if (survivor != null && withTail) {
             Traces.ofStraddling(survivor.remains().tailVersions(), saved.through(), this::holds)
                     .forEach(traces::add);
+            survivor.spilled().straddlingAfter(saved.through()).forEach(traces::add);
         }
         Holds holds = former == null
                 ? new Holds()
@@ -270,6 +295,10 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     private boolean holds(Key key) {
+        return holds(ranges, key);
+    }
+
+    private static boolean holds(List<RangeDescriptor> ranges, Key key) {
         return ranges.stream().anyMatch(range -> range.span().contains(key));
     }
 

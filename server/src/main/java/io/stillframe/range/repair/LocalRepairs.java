@@ -200,7 +200,7 @@ public final class LocalRepairs implements RepairPort {
         return !group.hasData()
                 ? shop.askWriter(_ -> List.<Version>of())
                 : shop.read(() -> new Remains(shop.store(), group.id))
-                        .thenCompose(remains -> shop.replay(group, remains, group.appliedIndex())
+                        .thenCompose(remains -> shop.replay(group, remains, CompletableFuture::allOf)
                                 .thenApply(_ -> remains.tailVersions()));
     }
 

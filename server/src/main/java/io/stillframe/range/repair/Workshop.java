@@ -117,28 +117,37 @@ public record Workshop(
         }
     }
 
-    /** Replays what a held replica has logged after the index. */
-    CompletableFuture<Void> replay(Replica replica, Remains remains, long after) {
+    /** Replays what a held replica has logged and not applied. */
+    CompletableFuture<Void> replay(Replica replica, Remains remains, Supplier<CompletableFuture<Void>> afterEachStep) {
         CompletableFuture<Void> done = new CompletableFuture<>();
-        replay(replica, remains, after, done);
+        replay(replica, remains, afterEachStep, done);
         return done;
     }
 
-    private void replay(Replica replica, Remains remains, long after, CompletableFuture<Void> done) {
-        if (after >= replica.log.lastIndex()) {
+    private void replay(
+            Replica replica,
+            Remains remains,
+            Supplier<CompletableFuture<Void>> afterEachStep,
+            CompletableFuture<Void> done) {
+        long next = remains.replayed().index() + 1;
+        if (next > replica.log.lastIndex()) {
             done.complete(null);
             return;
         }
-        List<Entry> entries = replica.log.entries(
-                after + 1, replica.log.lastIndex(), REPLAY_BYTES, () -> replay(replica, remains, after, done));
+        Runnable goOn = () -> replay(replica, remains, afterEachStep, done);
+        List<Entry> entries = replica.log.entries(next, replica.log.lastIndex(), REPLAY_BYTES, goOn);
         if (!entries.isEmpty()) {
-            read(() -> remains.replay(entries)).whenComplete((goesOn, failure) -> {
-                if (failure != null) {
-                    done.completeExceptionally(failure);
-                } else {
-                    replay(replica, remains, goesOn ? entries.getLast().index() : Long.MAX_VALUE, done);
-                }
-            });
+            read(() -> remains.replay(entries))
+                    .thenCompose(advanced -> afterEachStep.get().thenApply(_ -> advanced))
+                    .whenComplete((advanced, failure) -> {
+                        if (failure != null) {
+                            done.completeExceptionally(failure);
+                        } else if (advanced) {
+                            goOn.run();
+                        } else {
+                            done.complete(null);
+                        }
+                    });
         }
     }
 

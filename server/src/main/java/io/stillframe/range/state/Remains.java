@@ -17,7 +17,6 @@ public final class Remains {
     private final RangeState stored;
     private final RangeState ahead;
     private final TailBatch tail;
-    private boolean ended;
 
     /** The writer must have nothing of the replica's in hand, now or later. */
     public Remains(Store store, long rangeId) {
@@ -29,19 +28,21 @@ public final class Remains {
         stored.publishHolds();
     }
 
-    /** Applies the log's next entries, up to the first that needs more than this replica. Returns whether to go on. */
+    /**
+     * Applies the first of the log's next entries, about a batch's worth of versions. Returns false at one that needs more
+     * than this replica.
+     */
     public boolean replay(List<Entry> entries) {
-        List<Entry> usable = entries.stream()
-                .takeWhile(entry -> !ended && standsAlone(entry))
-                .toList();
-        // An applier stops once it has written a batch's worth of versions, but never before its first entry.
-        for (List<Entry> rest = usable; !rest.isEmpty(); ) {
+        List<Entry> usable = entries.stream().takeWhile(Remains::standsAlone).toList();
+        if (!usable.isEmpty()) {
             JournalPage unsaved = new JournalPage(1 << 10);
-            Applied applied = new EntryApplier(new ApplyTask(ahead, rest, null), tail, unsaved, new ReplyRoom(1)).run();
-            rest = rest.subList(applied.outcomes().size(), rest.size());
+            new EntryApplier(new ApplyTask(ahead, usable, null), tail, unsaved, new ReplyRoom(1)).run();
         }
-        ended = usable.size() < entries.size();
-        return !ended;
+        return !usable.isEmpty();
+    }
+
+    public LogPosition replayed() {
+        return ahead.applied;
     }
 
     private static boolean standsAlone(Entry entry) {
@@ -58,7 +59,17 @@ public final class Remains {
         return tail.versions;
     }
 
-    /** The store has no version above this. */
+    /** About how much of the heap those take. */
+    public long tailBytes() {
+        return tail.heapBytes();
+    }
+
+    /** Forgets them. They must be in the store before any more is replayed. */
+    public List<Version> takeTailVersions() {
+        return tail.take();
+    }
+
+    /** The replica has no version of its own above this. */
     public long appliedAt() {
         return stored.shape.sealedAt(stored.applied);
     }

@@ -14,18 +14,34 @@ import java.util.Map;
 /** A batch that reads the store, and only lists what it is given. See {@link Remains}. */
 final class TailBatch implements Store.Batch {
 
+    private static final int VERSION_OVERHEAD_BYTES = 200;
+
     /** The metadata group's rows are among them, as {@link MetaRows} carries those. */
     final List<Version> versions = new ArrayList<>();
 
     private final Map<Key, Version> newest = new HashMap<>();
     private final Store store;
+    private long heapBytes;
 
     TailBatch(Store store) {
         this.store = store;
     }
 
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    List<Version> take() {
+        List<Version> taken = List.copyOf(versions);
+        versions.clear();
+        newest.clear();
+        heapBytes = 0;
+        return taken;
+    }
+
     @Override
     public void put(Version version) {
+        heapBytes += version.logicalBytes() + VERSION_OVERHEAD_BYTES;
         versions.add(version);
         newest.put(version.key(), version);
     }
