@@ -16,6 +16,7 @@
 **Fix.** The ranges' fences know. A lifted one has the job's end, and its token says whether the job was undone. `RefoundedJobs` amends the jobs' rows in the batch that
 refounds the group. Doing it in the new leader would race with the coordinator, which could begin to undo a job that had completed.
 A job with no row, or with too little in it, is forgotten: the repair lifts its fences, names it unless it had ended, and ends the chains of backups.
+A restarted survivor may have the lifting only in its log. The repair then asks to cancel the job, whose undoing could never begin, so it is forgotten too once the ranges serve.
 A lifted gate, or a backup that the cluster took itself, shows that it was restored.
 
 Making up a row for a forgotten job would save the full backup. But its fences give neither its mode nor the exact window that earlier manifests have.

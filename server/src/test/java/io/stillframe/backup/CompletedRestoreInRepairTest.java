@@ -193,6 +193,26 @@ class CompletedRestoreInRepairTest {
         assertThat(Acknowledged.withoutTimestamps(saved)).hasSize(KEYS).isEqualTo(restored);
     }
 
+    @Test
+    void aJobEndsWhoseLiftedFenceIsOnlyInTheLogOfARestartedSurvivor() {
+        form();
+        JobInfo restore = startSlowRestore();
+        node(1).cutPower();
+        cluster.hurry(restore);
+        pass(1);
+        Stream.of(2, 3, 4, 5, 6).forEach(id -> node(id).cutPower());
+        Stream.of(1, 4).forEach(id -> node(id).start());
+        assertThatThrownBy(() -> repair(2, 3, 5, 6)).hasMessageContaining("job cancel");
+        cluster.call(new JobCalls.CancelJob(restore.job()));
+
+        repair(2, 3, 5, 6);
+
+        assertThat(cluster.ended(restore).state()).isEqualTo(JobState.UNKNOWN);
+        assertThat(cluster.contents()).isEqualTo(restored);
+        cluster.completed(cluster.startFull());
+        assertThat(archive.liveKeys(archive.chain(null), Span.ALL)).toIterable().hasSize(KEYS);
+    }
+
     /** The keys are backed up and then deleted. They are on nodes 4 to 6, and the last of those leads. */
     private void form() {
         cluster = new TestCluster(simulator, "a", 6, destination);

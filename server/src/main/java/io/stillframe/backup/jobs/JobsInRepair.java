@@ -12,13 +12,16 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.RepairPort.Fate;
+import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.Restore;
+import io.stillframe.range.state.FenceToken;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** What a repair of ranges needs of the jobs, and does to them. */
@@ -98,6 +101,23 @@ public record JobsInRepair(Coordinator coordinator) {
                 .filter(job -> job.phase() == Phase.ERASING)
                 .toList()
                 .forEach(job -> coordinator.save(job.in(Phase.ERASING)));
+    }
+
+    /**
+     * Ends the restores that cannot be undone, since a survivor's log has shown that they had opened their keys. First gives
+     * the fences that each may leave.
+     */
+    public void giveUpUndoing(List<FenceSeen> fences, long now, Consumer<List<FenceSeen>> left) {
+        for (Job job : coordinator.unfinished()) {
+            List<FenceSeen> own = new ArrayList<>(fences);
+            own.removeIf(fence -> FenceToken.jobOf(fence.token()) != job.id());
+            if (job.phase() == Phase.ERASING && !own.stream().allMatch(FenceSeen::stands)) {
+                own.add(new FenceSeen(
+                        FenceToken.ofUndoing(job.id()), job.order().span(), 0));
+                left.accept(own);
+                coordinator.save(RefoundedJobs.lostTrackOf(job, now));
+            }
+        }
     }
 
     /** The unfinished jobs that may have read writes which are lost, or that need history which is. */

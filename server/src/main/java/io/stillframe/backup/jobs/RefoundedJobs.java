@@ -84,9 +84,7 @@ public final class RefoundedJobs {
                 || (lifted.isPresent() && job.order().mode() == RestoreMode.FOLLOW)) {
             // It lacks its baseline, or the time that a standby had reached.
             forgotten.addAll(fences);
-            finish(
-                    plan == null ? job : job.with(plan.withVisibleAt(now)),
-                    outcome(JobState.UNKNOWN, now, PROGRESS_LOST));
+            put(rowOf(job.id()), lostTrackOf(job, now));
         } else if (lifted.isPresent()) {
             long end = lifted.get().liftedAt();
             Outcome shown = FenceToken.undoes(lifted.get().token())
@@ -94,6 +92,11 @@ public final class RefoundedJobs {
                     : outcome(JobState.COMPLETE, end, COUNTS_LOST);
             finish(job.with(plan.withVisibleAt(end)), job.outcome() == null ? shown : job.outcome());
         }
+    }
+
+    static Job lostTrackOf(Job job, long now) {
+        Job closed = job.plan() instanceof RestorePlan plan ? job.with(plan.withVisibleAt(now)) : job;
+        return closed.with(outcome(JobState.UNKNOWN, now, PROGRESS_LOST)).in(Phase.FINISHING);
     }
 
     private static Outcome outcome(JobState state, long at, String note) {

@@ -9,6 +9,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
 import io.stillframe.range.RepairPort.Remnant;
 import io.stillframe.runtime.Futures;
@@ -123,6 +124,13 @@ final class Diagnosis {
     /** Newest first. */
     List<Remnant> ofMetadata() {
         return byRange.getOrDefault(RangeDescriptor.META_ID, List.of());
+    }
+
+    List<FenceSeen> fences() {
+        return findings.stream()
+                .flatMap(node -> node.fences().stream())
+                .distinct()
+                .toList();
     }
 
     boolean hasMetadataLeader() {

@@ -37,12 +37,14 @@ final class Refoundings {
     record Row(long at, List<Integer> lost, List<FenceSeen> forgotten, boolean mustEndChains) {}
 
     private final Term term;
+    private final SchedulesInRepair schedules;
     private final MetaTable<Row> table;
 
     Refoundings(Term term, SchedulesInRepair schedules) {
         this.term = term;
+        this.schedules = schedules;
         table = term.leader().table(TABLE, Row.class);
-        rows().filter(Row::mustEndChains).toList().forEach(row -> endChains(row, schedules));
+        rows().filter(Row::mustEndChains).toList().forEach(this::endChains);
     }
 
     /** The row that the group is refounded with. */
@@ -50,8 +52,18 @@ final class Refoundings {
         return Map.of(TABLE + "/" + now, Json.toBytes(new Row(now, lost, forgotten, !forgotten.isEmpty())));
     }
 
+    /** Adds the restores whose ends were only in survivors' logs when the group was refounded. */
+    void review(List<Integer> lost, List<FenceSeen> fences) {
+        long now = term.time();
+        List<FenceSeen> forgotten = new ArrayList<>();
+        schedules.jobs().giveUpUndoing(fences, now, left -> {
+            forgotten.addAll(left);
+            endChains(new Row(now, lost, List.copyOf(forgotten), true));
+        });
+    }
+
     /** A backup may have left out a forgotten restore's rows, and no incremental would know to take them in. */
-    private void endChains(Row row, SchedulesInRepair schedules) {
+    private void endChains(Row row) {
         long at = row.at();
         Changes changes =
                 term.leader().changes().put(table, Long.toString(at), new Row(at, row.lost(), row.forgotten(), false));

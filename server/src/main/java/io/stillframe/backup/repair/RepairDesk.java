@@ -251,10 +251,7 @@ public final class RepairDesk {
                         .max()
                         .orElseThrow(),
                 loss.lost(),
-                diagnosis.findings.stream()
-                        .flatMap(found -> found.fences().stream())
-                        .distinct()
-                        .toList());
+                diagnosis.fences());
         return cluster.call(node, order, CALL_TIMEOUT);
     }
 

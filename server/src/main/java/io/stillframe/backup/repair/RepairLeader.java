@@ -66,8 +66,7 @@ final class RepairLeader {
         return Diagnosis.take(term.cluster(), loss.survivors(), loss.lost()).thenCompose(diagnosis -> {
             List<Span> dead = diagnosis.dead();
             if (diagnosis.unserved().isEmpty()) {
-                return (request.dryRun() ? CompletableFuture.allOf() : refoundings.liftFences(request.lost()))
-                        .thenApply(_ -> report(request, null));
+                return conclude(request, diagnosis);
             }
             if (dead.isEmpty()) {
                 return completedFuture(awaitService(request, diagnosis));
@@ -184,6 +183,14 @@ final class RepairLeader {
                 schedules.collections(),
                 term.leader().gcThreshold(),
                 term.time());
+    }
+
+    private CompletableFuture<RepairReport> conclude(RepairRanges request, Diagnosis diagnosis) {
+        if (request.dryRun()) {
+            return completedFuture(report(request, null));
+        }
+        refoundings.review(request.lost(), diagnosis.fences());
+        return refoundings.liftFences(request.lost()).thenApply(_ -> report(request, null));
     }
 
     /** Dead replicas that are left would keep the new ranges from being copied to their nodes. */
