@@ -24,6 +24,19 @@ class UploadSpeedTest {
     }
 
     @Test
+    void lostAnswersDoNotAddUpWhileRoundsLeaveNoPause() {
+        for (int loss = 0; loss < 3; loss++) {
+            speed.onOverdue(BYTES, speed.timeout());
+            for (int round = 0; round < 20; round++) {
+                simulator.runFor(Duration.ofSeconds(3));
+                speed.onStored(BYTES, QUICK);
+            }
+
+            assertThat(speed.timeout()).isEqualTo(UploadSpeed.FIRST_TIMEOUT);
+        }
+    }
+
+    @Test
     void quickSmallFilesDoNotTakeAwayTheTimeThatLargeOnesNeed() {
         Duration slow = Duration.ofSeconds(25);
         speed.onOverdue(BYTES, speed.timeout());
