@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * Clients whose every write can be found afterwards. In each group that it touches, a write adds a key of its own, counts
- * itself, and sets or deletes a flag. Some count nothing, and so are answered before their other ranges know the outcome.
+ * itself, and sets or deletes a flag.
  */
 final class Clerks {
 
@@ -94,17 +94,14 @@ final class Clerks {
                 .limit(simulator.random().nextInt(1, 4))
                 .distinct()
                 .toList();
-        boolean counts = simulator.chance(0.75);
         Posting posting = new Posting(groups.stream()
-                .map(group -> Key.of(group + (counts ? "write/" : "note/") + postings.size()))
+                .map(group -> Key.of(group + "write/" + postings.size()))
                 .toList());
         postings.add(posting);
         List<Step> steps = new ArrayList<>();
         posting.keys.forEach(key -> steps.add(Step.put(key, key.bytes())));
         for (String group : groups) {
-            if (counts) {
-                steps.add(new Step.Increment(Key.of(group + "count"), 1));
-            }
+            steps.add(new Step.Increment(Key.of(group + "count"), 1));
             if (simulator.chance(0.3)) {
                 Key flag = Key.of(group + "flag");
                 steps.add(

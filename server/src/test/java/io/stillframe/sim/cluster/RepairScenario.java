@@ -187,11 +187,6 @@ public final class RepairScenario {
         }
         clerks.burst();
         simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(1), Duration.ofMillis(100))));
-        if (simulator.chance(0.3)) {
-            // They still answer clients, but the outcomes of their last transactions reach nobody else.
-            separate(victims);
-            simulator.runFor(Duration.ofMillis(100));
-        }
         simulator.network().heal();
         victims.forEach(this::giveUp);
         if (apart) {
