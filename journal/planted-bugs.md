@@ -58,6 +58,25 @@ In each case the older test ran with the bug planted, and passed.
   early merge. The frozen seal needs a merge that commits while two right-hand replicas live on and elect a leader; the
   new test holds one node's writer and drops the left range's messages to another.
 
+## Repairs and transactions
+
+Thirteen patches were written with these features, and first run later. Their tests caught nine: `repair-opens-within-the-retry-window`,
+`repair-reports-no-window`, `hollow-voter-abstains`, `cut-off-nodes-read-for-ever`, `debits-share-too-much`, `decision-is-forgotten-early`,
+`late-prepare-commits-again`, `live-try-is-called-aborted` and `get-passes-a-hold`. Four survived, and are caught now:
+
+| Patch | Why it survived | Now |
+|---|---|---|
+| `repair-ignores-a-newer-backup` | The test retried an increment, and expected 1. With the bug the first was lost, so the retry gave 1 too | `RepairTest` reads the key before the retry |
+| `repair-lets-a-late-round-in` | The test restored only the newest moment, whose chain goes around the late round | It looks for that round in the list |
+| `repair-names-no-transaction` | Every simulated transaction has increments, and so is answered only after its other ranges have heard the outcome | A scripted case in `RepairTest` |
+| `merge-forgets-holds` | None of the test's few `bank` seeds noticed it | Two scripted cases in `TransactionTest` |
+
+We also tried to make `repair` seeds catch the third. With no increments in a quarter of the writes, none of 100 seeds did. With the lost
+nodes also cut off for their last 100 ms in three seeds of ten, none of 200 did. Both changes were taken out again. So passing seeds say little about
+an acknowledged transaction whose decision is lost.
+
+`repair-reports-no-window` and `decision-is-forgotten-early` are still caught only by fixed seeds, whose stories shift with every change.
+
 ## What this does not show
 
 Only the named tests were run for each bug, so others may catch it too. `--seeds` counts how many cluster seeds notice a

@@ -28,11 +28,12 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
+import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -174,10 +175,40 @@ class RepairTest {
 
         assertThat(spanOfFirstKey(repair(usual())).source()).isEqualTo(Source.BOTH);
 
+        assertThat(cluster.await(() -> cluster.client.get(counter)).isLive()).isTrue();
         answersOf(List.of(1, 2, 3, 4, 5), attempt);
         assertThat(cluster.await(() -> cluster.client.get(counter)).value())
                 .asString()
                 .isEqualTo("1");
+    }
+
+    @Test
+    void anAcknowledgedTransactionWhoseDecisionIsLostIsNamed() {
+        form(7);
+        place(key(100), 1, 2, 3);
+        cluster.call(new Admin.MoveLease(key(0), 7));
+        Write write = new Write(
+                        List.of(), List.of(Step.put(key(0), new byte[1]), Step.put(key(100), new byte[1])), false)
+                .withAnchor(key(0));
+        long earlier = cluster.await(() -> cluster.client.write(write)).timestamp();
+        pass(2);
+        // The answer comes before the outcome has reached the other range.
+        List<SimMachine> healthy =
+                Stream.of(1, 2, 3).map(id -> node(id).process().machine()).toList();
+        SimMachine decider = node(7).process().machine();
+        healthy.forEach(machine -> simulator.network().setExtraDelay(machine, decider, 100_000_000));
+        simulator.after(
+                50_000_000, () -> healthy.forEach(machine -> simulator.network().block(decider, machine)));
+        assertThat(cluster.await(() -> cluster.client.write(write)).applied()).isTrue();
+        destroy(5, 6, 7);
+
+        RepairReport report = repair(new RepairRanges(lost, null, null, false, true, true, false));
+
+        assertThat(cluster.await(() -> cluster.client.get(key(100))).timestamp())
+                .isEqualTo(earlier);
+        assertThat(report.transactions())
+                .singleElement()
+                .matches(cut -> cut.keys().contains(key(100)));
     }
 
     @Test
@@ -191,19 +222,20 @@ class RepairTest {
         pass(3);
         awaitRound();
         cluster.write(List.of(key(0)), 33);
-        AtomicBoolean publishing = new AtomicBoolean();
+        AtomicReference<String> late = new AtomicReference<>();
         destination.beforeEachCall((operation, name) -> {
             if (operation != MemoryDestination.Operation.READ
                     && name.endsWith(".manifest")
-                    && publishing.compareAndSet(false, true)) {
+                    && late.compareAndSet(null, name)) {
                 destroy(frozen.id(), others.getLast().id());
                 others.getFirst().start();
                 repair(usual());
             }
         });
 
-        simulator.await("the round", Duration.ofMinutes(5), publishing::get);
+        simulator.await("the round", Duration.ofMinutes(5), () -> late.get() != null);
 
+        assertThat(archive.list()).noneMatch(backup -> late.get().contains(backup.id()));
         assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(100);
         assertThat(saved()).isEqualTo(cluster.contents());
     }

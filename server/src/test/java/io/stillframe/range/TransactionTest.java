@@ -207,6 +207,29 @@ class TransactionTest {
     }
 
     @Test
+    void aMergeKeepsTheRightHalfsHold() {
+        cluster.change("a", cluster.splitAt("a"));
+        untoldTransfer(30);
+        cluster.delayRequests(_ -> true);
+
+        cluster.change("", new RangeChange.Merge(A));
+
+        cluster.delayRequests(_ -> false);
+        assertThat(cluster.get("a")).isEqualTo("70");
+    }
+
+    @Test
+    void aMergeKeepsTheRightHalfsDecision() {
+        untoldTransfer(30);
+        cluster.delayRequests(_ -> true);
+
+        cluster.change("a", new RangeChange.Merge(M));
+
+        cluster.delayRequests(request -> request instanceof Request.Resolve);
+        assertThat(cluster.get("a")).isEqualTo("70");
+    }
+
+    @Test
     void aLateCopyOfAPrepareIsNotCommittedAgain() {
         List<Request> sent = new ArrayList<>();
         cluster.delayRequests(request -> !sent.add(request));
