@@ -46,3 +46,6 @@ The last could have meant lost increments, so it also ran with all nodes frozen 
 | Alternately, with a copy that records when writes are slow | 127, 138 | 156, 25 |
 
 The first two pairs looked like a regression, which the later ones did not bear out. In both releases, the writes of over 100 ms all came in the first 1.5 s of the traffic.
+
+On a machine that ran nothing else, it passed in all of three alternating pairs. The p99 was 21.1, 22.3 and 23.6 ms on 814c31b8, against 20.9, 21.8 and 22.3 ms on 0.6.0.
+The slowest split or lease command took 0.53 to 0.62 s, against 0.44 to 0.47 s.
