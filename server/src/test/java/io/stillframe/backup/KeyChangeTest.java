@@ -8,10 +8,12 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
@@ -19,11 +21,13 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.protocol.Key;
 import io.stillframe.sim.Simulator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -141,6 +145,68 @@ class KeyChangeTest {
         pass(40);
 
         assertGoesOnWith(newKey);
+    }
+
+    @Test
+    void plainFullsGoOnAgeingOutAfterTheFirstKey() {
+        long keepNanos = Duration.ofSeconds(60).toNanos();
+        cluster.call(new CreateSchedule(1, URI, null, "*/5 * * * * *", null, keepNanos));
+        pass(65);
+
+        MixedCollections.giveFirstKey(destination.withoutFaults(), newKey);
+        pass(40);
+
+        BackupSummary oldest = listing.list().getFirst();
+        assertThat(oldest.encrypted()).isFalse();
+        assertThat(Duration.ofNanos(now() - oldest.asOf())).isBetween(Duration.ofSeconds(60), Duration.ofSeconds(80));
+        assertThat(listing.list().getLast().encrypted()).isTrue();
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("delete"));
+    }
+
+    @Test
+    void thePlainFilesOfARoundThatTheFirstKeyCutShortAreNamedAndCanBeDeleted() {
+        begin(null, true);
+        cluster.load(20, 400);
+        List<String> uploaded = new ArrayList<>();
+        destination.beforeEachCall((operation, name) -> {
+            if (uploaded.isEmpty() && operation == Operation.PUT && name.matches("data/.*-round.*\\.data")) {
+                uploaded.add(name);
+                MixedCollections.giveFirstKey(destination.withoutFaults(), newKey);
+            }
+        });
+        pass(60);
+        assertThat(destination.files()).containsKey(uploaded.getFirst());
+        String round = Path.of(uploaded.getFirst()).getName(1).toString();
+
+        assertThat(with(newKey).verify(null, Runnable::run).withoutManifest()).contains(round);
+        assertThat(with(newKey).deletions().unfinished()).contains(round);
+        with(newKey).deletions().deleteUnfinished(round);
+
+        assertThat(destination.files().keySet()).noneMatch(name -> name.startsWith("data/" + round));
+        assertGoesOnWith(newKey);
+    }
+
+    @Test
+    void aRestoreOfRoundsOutlastsItsSourcesChangeOfKeyAndThenLetsThemGo() {
+        TestCluster target = new TestCluster(simulator, "b", 1, destination);
+        target.set("restore.rate", "1KiB");
+        begin(oldKey, true);
+        cluster.load(100, 400);
+        pass(4);
+        JobInfo restore = target.call(new JobCalls.StartRestore(1, URI, oldKey, JobCalls.NEWEST, Key.EMPTY));
+        long moment = target.untilWaitingFor(restore, "restore.rate").asOf();
+        target.call(new JobCalls.PauseJob(restore.job()));
+        assertThat(listing.list()).anyMatch(backup -> RoundId.isRound(backup.id()) && backup.asOf() == moment);
+
+        cluster.call(new ScheduleCalls.ChangeKey(URI, oldKey, newKey));
+        cluster.load(100, 300);
+        pass(90);
+        target.call(new JobCalls.ResumeJob(restore.job()));
+        target.hurry(restore);
+
+        assertThat(target.contents()).hasSize(100).isEqualTo(cluster.acknowledged.contentsAt(moment));
+        pass(60);
+        assertThat(listing.list()).noneMatch(backup -> RoundId.isRound(backup.id()) && backup.asOf() <= moment);
     }
 
     @Test
