@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.Period;
+import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.backup.api.JobCalls;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +43,27 @@ class ScheduleTest extends ClusterFixture {
         cluster.set("history.retention", "2s");
         cluster.load(400, 400);
         cluster.splitEvery(400, 20);
+    }
+
+    /** At 20 ms a call, 500 in turn would use up the command's ten seconds. */
+    @Test
+    void creatingOneOnAMonthOfBackupsDoesNotReadEveryManifest() {
+        cluster.completed(cluster.startFull());
+        BackupSummary newest = archive.list().getLast();
+        for (int hours = 1; hours < 750; hours++) {
+            long asOf = newest.asOf() - Duration.ofHours(hours).toNanos();
+            BackupSpec old = new BackupSpec("old-" + hours, newest.clusterId(), Kind.FULL, 0, asOf, List.of());
+            archive.marks().mark(old.id());
+            History.backUpExactly(archive, old, List.of());
+        }
+        assertThat(archive.list()).hasSize(750);
+        AtomicInteger calls = new AtomicInteger();
+        destination.beforeEachCall((_, _) -> calls.incrementAndGet());
+
+        cluster.call(new CreateSchedule(
+                1, URI, null, "@daily", "@hourly", Duration.ofDays(30).toNanos()));
+
+        assertThat(calls).hasValueBetween(1, 499);
     }
 
     @ParameterizedTest
