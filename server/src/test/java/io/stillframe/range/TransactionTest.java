@@ -3,12 +3,14 @@ package io.stillframe.range;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Scanned;
@@ -28,6 +30,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stories of transactions over three ranges, with keys "a", "m" and "x", that nodes 1, 2 and 3 lead. */
 class TransactionTest {
@@ -333,6 +337,54 @@ class TransactionTest {
 
         assertThat(((Response.Failure) cluster.ask(transfer(1, M))).code()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(cluster.get("m")).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"expire", "append", "put"})
+    void preparesThatComeAtOnceHoldNoMoreThanTheBudget(String kind) {
+        MemoryBudget budget = cluster.node(1).process.memory().budget(NodeMemory.Share.TRANSACTIONS);
+        String value = "v".repeat(100_000);
+        budget.setLimitBytes(3L * value.length());
+        List<Key> keys = IntStream.range(0, 20).mapToObj(i -> Key.of("a" + i)).toList();
+        keys.forEach(key -> cluster.put(key.toString(), value));
+        cluster.node(1).store.flush();
+        cluster.delayRequests(request -> request.routingKey().equals(X));
+
+        for (Key key : keys) {
+            Step step = switch (kind) {
+                case "expire" -> Step.expire(key, Lifetime.of(Duration.ofHours(1)));
+                case "append" -> new Step.Append(key, new byte[1]);
+                default -> Step.put(key, value.getBytes(UTF_8));
+            };
+            cluster.send(
+                    cluster.node(2),
+                    attempt(new Write(List.of(), List.of(step, Step.delete(M), Step.delete(X)), false).withAnchor(M)));
+        }
+        cluster.run(300);
+
+        assertThat(budget.heldBytes()).isBetween(budget.limitBytes(), budget.limitBytes() + value.length());
+        cluster.delayRequests(_ -> false);
+        awaitNothingUnfinished();
+    }
+
+    @Test
+    void oneThatRewritesMoreThanTheBudgetIsNotToldToRetry() {
+        cluster.change("c", cluster.splitAt("c"));
+        cluster.node(1).process.memory().budget(NodeMemory.Share.TRANSACTIONS).setLimitBytes(100_000);
+        List<Step> steps = new ArrayList<>(List.of(Step.delete(M)));
+        for (String key : List.of("a", "c")) {
+            cluster.put(key, "v".repeat(100_000));
+            steps.add(Step.expire(Key.of(key), Lifetime.of(Duration.ofHours(1))));
+        }
+
+        Response answer = cluster.ask(attempt(new Write(List.of(), steps, false).withAnchor(M)));
+
+        KnownIssue.expectedToFail(
+                "too many transactions",
+                () -> assertThat(answer)
+                        .matches(given -> given instanceof Response.Written
+                                || (given instanceof Response.Failure failure
+                                        && failure.code() == ErrorCode.TOOLARGE)));
     }
 
     /** It has prepared "a", and waits for the vote on "x". */

@@ -202,7 +202,7 @@ final class LoopParts implements Replica.Events {
         reads = new Reads(node, replicas, shared.store, clock, mending);
         Requests ofOneRange =
                 new Requests(services, replicas, shared.store, reads, new EarlyReads(node, replicas, shared.store));
-        requests = new Transactions(services, replicas, ofOneRange, writer, config.courier());
+        requests = new Transactions(services, replicas, ofOneRange, shared.store, writer, config.courier());
         leases = new HeldLeases(replicas, clock);
         repairs = new LocalRepairs(new Workshop(
                 node, replicas, shared.store, writer, shared.background, shared.damage, flusher, lifecycle, clock));

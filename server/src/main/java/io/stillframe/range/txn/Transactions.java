@@ -16,6 +16,7 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Requests;
 import io.stillframe.range.state.LogForm;
+import io.stillframe.storage.Store;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +31,19 @@ public final class Transactions {
     private final Recovery recovery;
 
     public Transactions(
-            ReplicaServices services, ReplicaTable replicas, Requests requests, StoreWriter writer, Courier courier) {
+            ReplicaServices services,
+            ReplicaTable replicas,
+            Requests requests,
+            Store store,
+            StoreWriter writer,
+            Courier courier) {
         this.node = services.node();
         this.replicas = replicas;
         this.requests = requests;
         ClusterClock clock = services.shared().clock();
         MemoryBudget held = node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS);
         coordinator = new Coordinator(courier, replicas, requests, clock, node);
-        participant = new Participant(requests, held);
+        participant = new Participant(requests, store, held);
         inquiries = new Inquiries(replicas, requests, writer, clock, coordinator::isLive);
         recovery = new Recovery(node, writer, coordinator, held);
     }
