@@ -70,7 +70,7 @@ final class Enrolment {
     private @Nullable String inviter;
     private Identity identity;
     private boolean decided;
-    private CompletableFuture<Admin.Formed> forming = CompletableFuture.failedFuture(new IllegalStateException());
+    private @Nullable Attempt forming;
     private volatile String waitingFor = "`stillframe init`, or a cluster at one of the --join addresses";
 
     /**
@@ -110,6 +110,9 @@ final class Enrolment {
     record FormCluster(int nodes) implements Call<Admin.Formed> {}
 
     record FormGatedCluster(int nodes) implements Call<Admin.Formed> {}
+
+    /** One runs at a time. Requests with the same options share its result, and others wait for their turn. */
+    private record Attempt(boolean gated, int nodes, CompletableFuture<Admin.Formed> result) {}
 
     Enrolment(NodeConfig config, Loop loop, RpcCaller caller, NodeFiles files, NodeFiles.Saved saved) {
         this.config = config;
@@ -201,11 +204,16 @@ final class Enrolment {
             return enrolled.thenApply(_ ->
                     new Admin.Formed(Objects.requireNonNull(identity.founding()).clusterId(), true));
         }
-        if (forming.isDone()) {
-            forming =
-                    existingCluster(noticed.thenCompose(_ -> probeEveryone()), answers -> found(answers, gated, nodes));
+        if (forming == null || forming.result().isDone()) {
+            forming = new Attempt(
+                    gated,
+                    nodes,
+                    existingCluster(
+                            noticed.thenCompose(_ -> probeEveryone()), answers -> found(answers, gated, nodes)));
         }
-        return forming;
+        return forming.gated() == gated && forming.nodes() == nodes
+                ? forming.result()
+                : forming.result().handle((_, _) -> true).thenComposeAsync(_ -> form(gated, nodes), loop);
     }
 
     private CompletableFuture<List<Roll>> probeEveryone() {

@@ -11,6 +11,8 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,29 @@ class FormationTest {
         assertThat(cluster.status().metaVoters()).containsExactly(1, 2, 3);
         assertThat(cluster.call(new Admin.Init()))
                 .isEqualTo(new Admin.Formed(answers.getFirst().clusterId(), true));
+    }
+
+    @Test
+    void initsThatRaceAreEachJudgedByTheirOwnCountOfNodes() {
+        TestCluster cluster = waiting(3);
+        Map<Integer, CompletableFuture<Admin.Formed>> answers = new TreeMap<>();
+
+        Stream.of(2, 4, 5)
+                .forEach(nodes -> answers.put(nodes, cluster.send(cluster.nodes.getFirst(), new Admin.Init(nodes))));
+
+        answers.forEach((nodes, answer) ->
+                assertThatThrownBy(() -> cluster.result(answer)).hasMessageContaining("--nodes says " + nodes));
+    }
+
+    @Test
+    void anInitForARestoreIsNotToldThatItFormedTheClusterOfAPlainInit() {
+        TestCluster cluster = waiting(3);
+
+        List<Admin.Formed> answers = cluster.result(Futures.all(List.of(
+                cluster.send(cluster.nodes.getFirst(), new Admin.Init()),
+                cluster.send(cluster.nodes.getFirst(), new Admin.InitForRestore()))));
+
+        assertThat(answers).extracting(Admin.Formed::alreadyFormed).containsExactlyInAnyOrder(false, true);
     }
 
     @Test
