@@ -12,6 +12,8 @@ import java.util.regex.Pattern;
 
 /** Tells the time of a damaged manifest that no log has. A catalog's name holds it, since 0.6.0. */
 final class CatalogNames {
+    static final String SUFFIX = ".catalog";
+
     private static final Pattern TIMED = Pattern.compile("\\w+\\.(\\d{1,19})\\.catalog");
 
     private final Destination destination;
@@ -24,7 +26,7 @@ final class CatalogNames {
     }
 
     static String extensionAt(long asOf) {
-        return asOf + ".catalog";
+        return asOf + SUFFIX;
     }
 
     /** The latest time that a backup with a manifest may have. If neither its id nor its folder tells, that is any time. */

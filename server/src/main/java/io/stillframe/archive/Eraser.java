@@ -159,6 +159,17 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
         return destination.whyLocked(Layout.manifestOf(id));
     }
 
+    /** The same for a backup whose manifest may be hidden. The catalog is written just before that. */
+    @Nullable
+    String whyCatalogIsLocked(String id) {
+        String folder = Layout.folderOf(id);
+        return destination.list(folder).stream()
+                .filter(name -> name.endsWith(CatalogNames.SUFFIX))
+                .flatMap(name -> Stream.ofNullable(destination.whyLocked(folder + "/" + name)))
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Whether each of the backup's files is there, at its size. */
     boolean hasItsFiles(Manifest backup) {
         return faultOfFiles(backup) == null;

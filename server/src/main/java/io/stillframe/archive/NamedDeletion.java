@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Deletes the backups that an operator names, unless another backup or a reader needs one. A damaged one may always go. */
+/** Deletes the backups that an operator names, unless another backup or a reader needs one. A damaged one stays only if it is locked. */
 record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
     /** Does nothing if the evidence lacks a backup that takes the place of one that goes. */
     void run(Evidence evidence) {
@@ -23,14 +23,17 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
                             view.contents().damaged().keySet().stream())
                     .filter(ids::contains)
                     .toList();
-            order.stream().filter(unlocked::add).forEach(this::requireUnlocked);
+            order.stream().filter(unlocked::add).forEach(id -> requireUnlocked(id, view));
             Deletion deletion = order.isEmpty() ? Deletion.NONE : plan(order, view);
             return evidence.askFor(deletion.replacements()) ? deletion : Deletion.NONE;
         });
     }
 
-    private void requireUnlocked(String id) {
+    private void requireUnlocked(String id, View view) {
         String lock = eraser.whyLocked(id);
+        if (lock == null && view.contents().damaged().containsKey(id)) {
+            lock = eraser.whyCatalogIsLocked(id);
+        }
         if (lock != null) {
             throw ArchiveException.refused("nothing was deleted, because backup " + id + " is locked: " + lock);
         }

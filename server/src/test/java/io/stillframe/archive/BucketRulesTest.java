@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MockS3;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
@@ -89,6 +90,35 @@ class BucketRulesTest {
         store.rule = _ -> false;
         History.prune(archive, History.CLUSTER, 300);
         assertThat(archive.list()).extracting(BackupSummary::id).containsExactly("full-200");
+    }
+
+    @Test
+    void aLockedBackupKeepsItsOtherFilesOnceItsManifestHasBeenHidden() {
+        store.rule = request -> {
+            if (request.is("HEAD")) {
+                return store.objects.containsKey(request.key())
+                        && request.with("x-amz-version-id", "v1").answer(200, "");
+            }
+            if (request.query().containsKey("retention") && request.key().contains("full-50")) {
+                return request.answer(
+                        200, "<Retention><RetainUntilDate>2099-01-01T00:00:00Z</RetainUntilDate></Retention>");
+            }
+            return (request.query().containsKey("retention") || request.query().containsKey("legal-hold"))
+                    && request.refuse(404, "NoSuchObjectLockConfiguration");
+        };
+        store.objects.remove("prod/" + Layout.manifestOf("full-50"));
+        List<String> files = store.objects.keySet().stream()
+                .filter(key -> key.contains("full-50"))
+                .toList();
+
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-50"), 0, Runnable::run))
+                .hasMessageContaining("full-50 is locked");
+        History.prune(archive, History.CLUSTER, 300);
+
+        assertThat(files).isNotEmpty().isSubsetOf(store.objects.keySet());
+        store.rule = _ -> false;
+        archive.deletions().delete(Set.of("full-50"), 0, Runnable::run);
+        assertThat(store.objects.keySet()).doesNotContainAnyElementsOf(files);
     }
 
     @Test
