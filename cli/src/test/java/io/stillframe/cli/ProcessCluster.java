@@ -27,7 +27,10 @@ public final class ProcessCluster implements AutoCloseable {
     public static ProcessCluster start(Path workingDir, int nodes, Object... options) throws IOException {
         List<Object> all = new ArrayList<>(List.of(options));
         // Leaves room for one more node.
-        all.addAll(List.of("--nodes", nodes, "--base-port", LocalPorts.freeBasePort(nodes + 1), "--heap", "512m"));
+        all.addAll(List.of("--nodes", nodes, "--base-port", LocalPorts.freeBasePort(nodes + 1)));
+        if (!all.contains("--heap")) {
+            all.addAll(List.of("--heap", "512m"));
+        }
         ProcessCluster cluster = new ProcessCluster(workingDir);
         try {
             cluster.startStopped(all.toArray());
