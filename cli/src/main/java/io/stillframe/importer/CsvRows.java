@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the columns {@code key} and {@code value} of a CSV file, as UTF-8 text. */
 final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
-    /** Stands for bytes that are not UTF-8. Unlike the usual replacement, no text has it. */
-    private static final char UNREADABLE = '\uFFFF';
+    /** Stands for bytes that are not UTF-8. Text has it only as half of a pair. */
+    private static final char UNREADABLE = Character.MAX_LOW_SURROGATE;
 
     /** A row. A field is null if the row ends before it. */
     record Fields(@Nullable String key, @Nullable String value, boolean blank) {}
@@ -127,7 +127,7 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
     }
 
     private byte[] bytesOf(String field) {
-        if (field.indexOf(UNREADABLE) >= 0) {
+        if (field.indexOf(UNREADABLE) >= 0 && field.codePoints().anyMatch(point -> point == UNREADABLE)) {
             throw bad("it is not UTF-8. Save the file as UTF-8, or use JSON lines for binary data");
         }
         return field.getBytes(UTF_8);

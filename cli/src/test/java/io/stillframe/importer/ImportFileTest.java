@@ -116,6 +116,13 @@ class ImportFileTest implements ImportFile.Listener {
     }
 
     @Test
+    void everyCharacterOfUnicodeIsRead() throws IOException {
+        String edges = new String(new int[] {0xFFFD, 0xFFFE, 0xFFFF, 0x10000, 0x1F3FF, 0x10FFFF}, 0, 6);
+
+        assertThat(read("key,value\na," + edges + "\n")).containsExactly(row("a", edges));
+    }
+
+    @Test
     void spacesAreDroppedOnlyOnRequest() throws IOException {
         assertThat(read("key,value\n\" a\", 1 \nb,\n")).containsExactly(row(" a", " 1 "), row("b", ""));
         spaces = Spaces.KEEP;
