@@ -383,19 +383,22 @@ class RunningHashTest {
     @Test
     void statusSaysSoIfThatLeavesTheMetadataGroupWithoutALeader() {
         start(3);
-        List.of(2, 3).forEach(node -> nodes.get(node).stall("writer", Duration.ofSeconds(1)));
+        int leader = cluster.status().metaLeader();
+        int dead = 1 + leader % 3;
+        int empty = 1 + dead % 3;
+        List.of(dead, empty).forEach(node -> nodes.get(node).stall("writer", Duration.ofSeconds(1)));
         cluster.set("replication.dead-after", "1h");
-        nodes.get(2).kill();
-        ranges(3).discardData(RangeDescriptor.META_ID);
-        nodes.get(1).disk.store().flush();
-        nodes.get(1).kill();
-        nodes.get(1).start();
+        nodes.get(dead).kill();
+        ranges(empty).discardData(RangeDescriptor.META_ID);
+        nodes.get(leader).disk.store().flush();
+        nodes.get(leader).kill();
+        nodes.get(leader).start();
 
         cluster.runFor(Duration.ofSeconds(30));
 
-        assertThatThrownBy(cluster::status).hasMessageContaining("trust --uncompared --node 1");
-        cluster.call(new TrustUncompared(1));
-        assertThat(cluster.status().metaVoters()).contains(1, 3);
+        assertThatThrownBy(cluster::status).hasMessageContaining("trust --uncompared --node " + leader);
+        cluster.call(new TrustUncompared(leader));
+        assertThat(cluster.status().metaVoters()).contains(leader, empty);
     }
 
     @Test
@@ -448,11 +451,12 @@ class RunningHashTest {
         ranges(3).discardData(range);
     }
 
-    /** At that very moment, since a few milliseconds later node 2 may have been offered a copy. */
+    /** Node 2 must not ask for its repair while node 3 still seems alive. */
     private void killNode3AsNode2IsFoundToDiffer() {
+        nodes.get(2).stall("jobs", Duration.ofSeconds(4));
         misapplyOn(2);
         CompletableFuture<?> export = ranges(2).sealedData().awaitSealed(KEY, Long.MAX_VALUE);
-        cluster.simulator.await("node 2 to stop serving", SOON, export::isDone);
+        cluster.simulator.await("node 2 to stop serving", SOON, () -> export.isDone() && differs(2));
         nodes.get(3).kill();
         assertThat(serves(2)).isFalse();
     }
