@@ -2,9 +2,12 @@ package io.stillframe.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.cli.ProcessCluster;
+import io.stillframe.client.ClientOptions;
 import io.stillframe.client.StillframeClient;
 import io.stillframe.client.Transaction;
 import io.stillframe.meta.Admin;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
@@ -144,6 +148,31 @@ class InteractiveTransactionTest {
 
         assertThat(client.get(key).isLive()).isFalse();
         assertThatThrownBy(() -> kept.get().put(key, bytes(1))).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void aCallerThatHasLostGetsATurnBeforeFasterOnes() {
+        Span span = Span.ofPrefix(Key.of("turn/"));
+        Runnable faster = () -> client.run(tx -> {
+            tx.put(Key.of("turn/fast"), bytes(tx.scan(span, 10).size()));
+            return true;
+        });
+
+        try (StillframeClient slow =
+                StillframeClient.connect(ClientOptions.of(cluster.address(0)).withTimeout(Duration.ofSeconds(4)))) {
+            KnownIssue.expectedToFail(
+                    "others changed what the transaction read",
+                    () -> assertThatNoException()
+                            .isThrownBy(() -> slow.run(tx -> {
+                                tx.put(
+                                        Key.of("turn/slow"),
+                                        bytes(tx.scan(span, 10).size()));
+                                CompletableFuture.runAsync(faster)
+                                        .completeOnTimeout(null, 10, TimeUnit.SECONDS)
+                                        .join();
+                                return true;
+                            })));
+        }
     }
 
     private static <T> List<T> inThreads(int count, IntFunction<T> task) {

@@ -4,8 +4,10 @@ import static io.stillframe.archive.History.CLUSTER;
 import static io.stillframe.archive.History.full;
 import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -72,6 +74,25 @@ class CollectionRepairTest {
 
         assertThat(ids(archive)).containsExactly("full-2", "full-3");
         assertThat(archive.deletions().unfinished()).isEmpty();
+    }
+
+    @Test
+    void aFullDiskIsClearedByDeletingAlsoIfThatTakesALargerEntryThanTheLogHas() {
+        addFulls(100);
+        archive.reindex();
+        long room = blocksInUse();
+        destination.afterEachCall((operation, name) -> {
+            if (operation == Operation.PUT_IF_ABSENT && blocksInUse() > room) {
+                destination.files().remove(name);
+                throw new ArchiveException("no space left on device", true, null);
+            }
+        });
+        Set<String> old = Set.copyOf(ids(archive).subList(0, 99));
+
+        KnownIssue.expectedToFail(
+                "no space",
+                () -> assertThatNoException()
+                        .isThrownBy(() -> archive.deletions().delete(old, 1, Runnable::run)));
     }
 
     @Test
@@ -158,6 +179,12 @@ class CollectionRepairTest {
                 throw new ArchiveException("no space left on device", true, null);
             }
         });
+    }
+
+    private long blocksInUse() {
+        return destination.files().values().stream()
+                .mapToLong(content -> Math.ceilDiv(content.length, 1024))
+                .sum();
     }
 
     private void failReadsOf(Predicate<String> names, ArchiveException failure) {

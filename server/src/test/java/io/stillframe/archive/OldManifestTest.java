@@ -6,6 +6,7 @@ import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +118,26 @@ class OldManifestTest {
         read.clear();
         open().contents();
         assertThat(read).doesNotContain(Layout.manifestOf("full-300"));
+    }
+
+    @Test
+    void anIncrementalDoesNotReadTheManifestsOfRoundsThatHavePiledUp() {
+        history.backUp(archive, full(1));
+        for (long from = 1; from <= 100; from++) {
+            String round = new RoundId(CLUSTER, 0, from, from + 1).toString();
+            history.backUp(archive, new BackupSpec(round, CLUSTER, Kind.INCREMENTAL, from, from + 1, List.of()));
+        }
+        history.backUp(archive, incremental(1, 101));
+        List<String> read = new CopyOnWriteArrayList<>();
+        destination.beforeEachCall((_, name) -> read.add(name));
+
+        open().coverage().parentForIncremental(CLUSTER);
+
+        long manifests = read.stream()
+                .filter(name -> name.endsWith(Layout.MANIFEST_SUFFIX))
+                .count();
+        String reason = "the manifests read for a chain of two";
+        KnownIssue.expectedToFail(reason, () -> assertThat(manifests).as(reason).isLessThan(10));
     }
 
     private long extend(long from) {

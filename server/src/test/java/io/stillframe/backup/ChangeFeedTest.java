@@ -4,7 +4,9 @@ import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.client.AsyncClient;
@@ -161,6 +163,24 @@ class ChangeFeedTest extends ClusterFixture {
         assertThat(Duration.ofNanos(simulator.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
         assertThat(consumer.given).hasSize(100);
         assertExact(cluster.hurry(full));
+    }
+
+    @Test
+    void aFeedThatKeepsAskingOutlastsARestoreThatIsLongerThanTheRetention() {
+        backUpAndDeleteAPrefix();
+        cluster.set("history.retention", "5s");
+        Consumer consumer = new Consumer(Span.ALL, 30);
+        JobInfo restore = cluster.startRestore(NEWEST, "key/001");
+
+        Throwable failure = catchThrowable(() -> {
+            while (!cluster.show(restore).state().isFinal()) {
+                consumer.catchUp();
+                pass(1);
+            }
+            consumer.catchUp();
+        });
+
+        KnownIssue.expectedToFail("starts at", () -> assertThat(failure).isNull());
     }
 
     private void backUpAndDeleteAPrefix() {

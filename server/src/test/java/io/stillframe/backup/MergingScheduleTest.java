@@ -3,6 +3,7 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Proof;
 import io.stillframe.archive.Verification;
@@ -396,6 +397,28 @@ class MergingScheduleTest extends ClusterFixture {
         assertThatThrownBy(() -> cluster.call(new ScheduleCalls.CreateMergingSchedule(
                         new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, EVERY_MINUTE, null, 0))))
                 .hasMessageContaining("--merge needs");
+    }
+
+    @Test
+    void aFullThatLacksAVersionIsNotProvedThoughItsKeyHasBeenOverwrittenSince() {
+        cluster.set("history.retention", "5s");
+        cluster.set("replication.check-rate", "256KiB");
+        schedule(Duration.ZERO);
+        writeUntil(() -> !merged().isEmpty());
+        long missed = cluster.await(() -> cluster.client.put(TestCluster.key(123), new byte[1]));
+        writeUntil(() -> Omissions.tryPlant(outside, clusterId, missed));
+        String wrong = awaitBackup(backup -> MergeId.isMerged(backup.id()) && backup.asOf() >= missed)
+                .id();
+
+        cluster.write(List.of(TestCluster.key(123)), 200);
+        writeUntil(() -> exportedFulls() == 2 || outside.merges().proofs().isTrusted(wrong));
+
+        String reason = "whether the wrong full is proved";
+        KnownIssue.expectedToFail(
+                reason,
+                () -> assertThat(outside.merges().proofs().isTrusted(wrong))
+                        .as(reason)
+                        .isFalse());
     }
 
     private void schedule(Duration keep) {

@@ -4,6 +4,7 @@ import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
@@ -18,6 +19,7 @@ import io.stillframe.storage.Store;
 import io.stillframe.storage.run.ParcelFiles;
 import io.stillframe.storage.run.ParcelFiles.Found;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +137,30 @@ class ParcelTest extends ClusterFixture {
             node.cutPower();
             assertThat(withWaitingParcels(node, (_, _) -> {})).isEmpty();
         }
+    }
+
+    @Test
+    void aNodeThatWasAwayDuringARestoreSoonCountsForAMajority() {
+        cluster.load(KEYS, 4000);
+        cluster.completed(cluster.startFull());
+        target.set("replication.transfer-rate", "64KiB");
+        odd.process().kill();
+        pass(5);
+        target.completed(target.startRestore(NEWEST, ""));
+        odd.start();
+        pass(10);
+
+        target.nodes.stream()
+                .filter(node -> node != odd)
+                .findFirst()
+                .orElseThrow()
+                .process()
+                .kill();
+        CompletableFuture<Long> write = target.client.delete(key(0));
+        pass(8);
+
+        String reason = "a write with two of three nodes up";
+        KnownIssue.expectedToFail(reason, () -> assertThat(write).as(reason).isCompleted());
     }
 
     private JobInfo startSlowly() {

@@ -4,16 +4,19 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +76,25 @@ class RestoreIntoTest extends ClusterFixture {
         assertThat(cluster.call(new Admin.ListRanges(Key.EMPTY)).ranges()).hasSize(ranges);
         assertThat(cluster.completed(cluster.startIncremental()).versions()).isZero();
         assertThat(cluster.completed(start(TENANT, "as long")).versions()).isEqualTo(102);
+    }
+
+    @Test
+    void aLateKeyThatGrowsTooLongLeavesNoKeyAndNoRange() {
+        IntStream.rangeClosed(100, 164)
+                .forEach(number -> cluster.await(() -> cluster.client.put(key(number), new byte[1 << 20])));
+        cluster.write(List.of(Key.of(TENANT + "z".repeat(Limits.KEY_BYTES_MAX - TENANT.length()))), 1);
+        cluster.completed(cluster.startFull());
+        Span into = Span.ofPrefix(Key.of("one more"));
+
+        assertThat(cluster.ended(start(TENANT, "one more")).error()).contains("would have 8,193 bytes");
+
+        cluster.set("range.merge-after", "1s");
+        pass(60);
+        assertThat(cluster.await(() -> cluster.client.scan(into, 1)).rows()).isEmpty();
+        List<Admin.RangeInfo> ranges =
+                cluster.call(new Admin.ListRanges(into.start())).ranges();
+        String reason = "the ranges from the new prefix on";
+        KnownIssue.expectedToFail(reason, () -> assertThat(ranges).as(reason).hasSize(1));
     }
 
     private JobInfo start(String prefix, String into) {

@@ -2,8 +2,12 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
 import io.stillframe.sim.Scenario;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -23,5 +27,28 @@ class CpuShortageTest {
 
             assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("short of CPU"));
         }
+    }
+
+    @Test
+    void aNodeOfFiveGivesItsLeasesAwayWhileAnotherIsDead() {
+        TestCluster cluster = TestCluster.of(5);
+        cluster.set("placement.balance", "off");
+        cluster.call(new Admin.SplitRanges(List.of(Key.of("b"))));
+        cluster.place(Key.of("a"), List.of(2, 3, 1));
+        TestNode starved = cluster.place(Key.of("b"), List.of(4, 5, 1));
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.withId(5).kill();
+
+        for (int i = 0; i < 100; i++) {
+            starved.freeze(Duration.ofMillis(180));
+            cluster.runFor(Duration.ofMillis(200));
+        }
+
+        String reason = "the leases of the starved node";
+        KnownIssue.expectedToFail(
+                reason,
+                () -> assertThat(starved.node.ranges().leaseTime().spans())
+                        .as(reason)
+                        .isEmpty());
     }
 }

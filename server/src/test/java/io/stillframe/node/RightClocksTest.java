@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** While all wall clocks are right, and a majority of nodes start, no time of day and no age is refused. */
 class RightClocksTest {
     @ParameterizedTest
-    @ValueSource(ints = {3, 4, 5})
+    @ValueSource(ints = {2, 3, 4, 5})
     void startsRestartsAndPowerCutsUnsettleNothing(int size) {
         TestCluster cluster = TestCluster.of(size);
         List<TestNode> all = cluster.nodes;

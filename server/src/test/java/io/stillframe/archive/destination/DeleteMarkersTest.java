@@ -2,10 +2,13 @@ package io.stillframe.archive.destination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.log.CollectionLog;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** In a versioned bucket each trimmed entry of the log leaves a delete marker, behind the live ones. They grow to millions. */
@@ -55,6 +58,23 @@ class DeleteMarkersTest {
             }
 
             assertThat(store.requests).hasSize(3);
+        }
+    }
+
+    /** A store reads on, through the delete markers, until it has as many names as were asked for. */
+    @Test
+    void verifyingTheLogAsksForNoMoreNamesThanAreLive() throws IOException {
+        try (MockS3 store = new MockS3();
+                Destination destination = store.open()) {
+            LongStream.range(100, 132).forEach(number -> store.objects.put(keyOf(number), new byte[0]));
+
+            new CollectionLog(destination).faults();
+
+            List<Integer> asked = store.requests.stream()
+                    .filter(request -> request.query().containsKey("prefix"))
+                    .map(request -> Integer.parseInt(request.query().getOrDefault("max-keys", "1000")))
+                    .toList();
+            KnownIssue.expectedToFail("1000", () -> assertThat(asked).allMatch(names -> names <= 32));
         }
     }
 
