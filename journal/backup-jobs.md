@@ -44,6 +44,10 @@ A backup beside a restore has [a page of its own](backups-beside-restores.md).
 - Progress jumped to 99% when a backup followed a bulk load, since the directory's sizes lagged. Ranges are now weighed
   again after 1, 2, 4, 8 and so on seconds.
 
+A cancelled restore was once reported to hang in the simulator, without its seed. We cancelled restores, rollbacks and restores under another prefix at random moments, beside a
+partition, a power cut, a freeze or a hung destination. Thirteen of 300 runs got no answer, all in a partition: the tests' operator asks only the first node, where the real command
+tries the others. With that node never cut off, 1,500 runs passed. That may be what was seen.
+
 ## Figures
 
 Three nodes on a shared 32-core machine with a load average of 37 to 44, 4 million keys and 1.12 GB, in 24 ranges.

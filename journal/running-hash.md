@@ -51,3 +51,15 @@ Three things went wrong on the way:
   `MembershipTest` showed it. That wait is now 150 ms.
 - The leader waited for the answer of the very voter that needed the copy (6 of the first 61 seeds). A member that is being copied is no longer awaited.
 - `range trust` used the replica's last answer, and in a range that commits nothing it has none (2 of about 100 seeds). It now needs none.
+
+## Tests that failed with several range loops
+
+That looked like a wrong answer, but it was the seed. Over 40 seeds, 30 of 1,480 cases of `RunningHashTest` failed with several loops, and 32 with one.
+
+| The test assumed | On other seeds |
+|---|---|
+| Node 1 leads the metadata group | Another node does, and the group loses nothing |
+| Node 3 dies after node 2 is found to differ, but before it is copied | It dies while the replicas are still in dispute, or node 2 is rightly copied and serves again |
+| A leader that differs is not noticed before its follower's data is discarded | In one run of 80 it was. It then served nothing and was not copied, until an operator chose a replica |
+
+The first two set-ups now force their order, and pass 60 seeds with one loop and 60 with several.

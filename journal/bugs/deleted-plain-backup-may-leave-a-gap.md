@@ -10,4 +10,4 @@
 The fifth tester of the fixes to backups found that too wide: on real nodes the schedule filled such a gap before, during and after the encrypted full.
 The check is as strict as before.
 
-**Not fixed,** and no test shows it today. Only moments whose backup the operator has deleted are concerned.
+**Not fixed in 0.6.0.** Only moments whose backup the operator has deleted are concerned. Since 0.7.0 a plain collection is refused a key.

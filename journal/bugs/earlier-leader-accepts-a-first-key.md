@@ -1,6 +1,6 @@
 # A metadata leader of 0.5.0 accepts a first key during an upgrade
 
-Open.
+Closed in 0.7.0, which gives no plain collection a key. Its test went with that feature.
 
 **Found by** the fourth tester of the fixes to backups.
 

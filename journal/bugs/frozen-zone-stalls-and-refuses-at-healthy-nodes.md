@@ -44,4 +44,4 @@ at the default timeout, before it and after.
 **Not fixed.** No fix was tried. The survey already asks each node about many ranges in one call, but only once a second, and its answer only starts
 probes. Letting it name the leaders as soon as one search succeeds would save most of them. That changes its reply, and [how searches are paced](../leader-searches.md).
 
-**Test.** `OverloadTest.losingAThirdOfTheNodesFailsNothingIfTheOthersCanJustCarryTheLoad`, as a known issue.
+**Test.** `OverloadTest.losingAThirdOfTheNodesFailsNothingIfTheOthersCanJustCarryTheLoad`. It passes since 0.7.0, whose client finds a dead node's successors in one call. The long stall is still not explained.

@@ -25,7 +25,7 @@ It could land after the key, and stayed if its node died before its last check.
 key, and then deletes those drafts, so their renames fail. They lie beside the backups' folders, which can hold millions of files.
 It costs one more listing for each plain file, and one for each sweep. The tests in `PlainAfterEncryptionTest` that use a directory show it.
 
-**Left, on S3** (`inAnObjectStoreAFileWhoseWriterDiesNeverLands`, expected to fail). The file holds only what was read before the
+**Left in 0.6.0, on S3.** Since 0.7.0 a plain collection is refused a key. The file holds only what was read before the
 key, and goes with the plain backups. Deleting it sooner would rest on a plain manifest's looking absent. A write's condition names
 only its own object, which leaves two ways. SeaweedFS 4.18 turned a half-sent upload away in both.
 
