@@ -5,6 +5,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Buckets and shares
 
+- [A locked backup without its manifest could be hidden](locked-backup-without-its-manifest-is-hidden.md)
 - [Archived files stopped pruning, and the credentials were blamed](archived-files-blame-the-credentials.md)
 - [A bucket that demands an encryption header took no backup](bucket-that-demands-encryption-takes-no-backup.md)
 - [Deleted backups stayed as data in a versioned bucket](deleted-backups-stay-as-data-in-a-versioned-bucket.md)
@@ -64,7 +65,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A restore never got past a key whose history took a minute to read](restore-never-gets-past-a-hot-key.md)
 - [A restore of the newest state skipped a damaged newer backup](restore-of-the-newest-skips-a-damaged-newer-backup.md)
 - [A restore waited for ever after a fold, beside an old unreadable manifest](restore-waits-after-a-fold-beside-an-unreadable-manifest.md)
-- [A rollback counted a dead node's disk, and filled one that was needed](rollback-counts-a-dead-nodes-disk.md)
+- **Open:** [A rollback counted a dead node's disk, and filled one that was needed](rollback-counts-a-dead-nodes-disk.md)
 - [A rollback was refused beside an almost full disk](rollback-refused-beside-an-almost-full-disk.md)
 - [A second `init --restore` kept the settings of the one that was cancelled](second-init-restore-keeps-the-first-ones-settings.md)
 - [A second `init --restore` reset a setting that the operator had made](second-init-restore-resets-an-operators-setting.md)
@@ -214,6 +215,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Identity, names and joining
 
+- [Racing `init`s got each other's answers](racing-inits-get-each-others-answers.md)
 - [A forgotten node held the upgrade back unseen](a-forgotten-node-holds-the-upgrade-back-unseen.md)
 - [Clients went round in circles after a node took another's address](clients-loop-on-a-reused-address.md)
 - [A running copy of a node's directory blocked failover](cloned-node-blocks-failover.md)
@@ -249,14 +251,14 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Every replica of a range is taken out of service](every-replica-of-a-range-is-said-to-differ.md)
 - [A leader that nothing can check is copied](uncompared-leader-is-copied.md)
 - [Damage in flushed log still cost a node at once, in two ways](flushed-log-damage-still-stops-the-cluster.md)
-- [A full disk could not be cleared while the log had one entry](full-disk-cannot-be-cleared-with-one-log-entry.md)
+- **Open:** [A full disk could not be cleared while the log had one entry](full-disk-cannot-be-cleared-with-one-log-entry.md)
 - [With two full followers, one gave up a sound replica](full-follower-gives-up-a-replica-beside-another.md)
 - [A follower that had filled its disk never recovered](full-follower-never-recovers-after-deletes.md)
 - [A node with a hung disk, or that nobody could call, counted as whole](hung-disk-counts-as-whole-for-ever.md)
 - [A damaged replica of an idle range was never mended](lease-returns-to-a-damaged-replica.md)
 - [A cluster's only node was told to discard its data](lone-node-told-to-discard-its-data.md)
 - [A lost log was taken for a new one](lost-log-is-taken-for-a-new-one.md)
-- [The log's newest entry was sought through every delete marker](newest-log-entry-is-sought-through-every-delete-marker.md)
+- **Open:** [The log's newest entry was sought through every delete marker](newest-log-entry-is-sought-through-every-delete-marker.md)
 - [Old damage in the log was taken to explain new damage](old-log-damage-explained-new-damage.md)
 - [A proxy's password was logged](proxy-password-is-logged.md)
 - [`/readyz` stayed ready on a node whose disk hung](readyz-stays-ready-on-a-hung-disk.md)
@@ -287,6 +289,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Memory, connections and overload
 
+- **Open:** [Expiring large values across ranges killed every node](expiring-large-values-across-ranges-kills-every-node.md) (only a refusal is left)
+- [The largest reply was refused for its own size](largest-reply-is-refused-for-its-own-size.md)
 - **Open:** [After a kill of all nodes, errors went on when they served again](errors-go-on-after-all-nodes-are-back.md)
 - [Collecting the history of one large key killed its replicas](collecting-a-large-value-kills-its-replicas.md)
 - [Idle connections used up the open files, and stopped nodes](connections-use-up-open-files-and-kill-nodes.md)
@@ -300,6 +304,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- [A CSV file with U+FFFF was refused as not UTF-8](csv-with-a-noncharacter-is-refused.md)
 - [A node that woke made a healthy peer give its leases away](waking-node-passes-for-a-cut-link.md)
 - [Damage under a lost reply stopped the node](damage-under-a-lost-reply-stops-the-node.md)
 - [One stall of the metadata leader froze the cluster's metrics](one-stall-freezes-the-metrics.md)
