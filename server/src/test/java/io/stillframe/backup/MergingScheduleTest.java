@@ -402,9 +402,9 @@ class MergingScheduleTest extends ClusterFixture {
     @Test
     void aFullThatLacksAVersionIsNotProvedThoughItsKeyHasBeenOverwrittenSince() {
         cluster.set("history.retention", "5s");
-        cluster.set("replication.check-rate", "256KiB");
+        cluster.set("replication.check-rate", "1MiB");
         schedule(Duration.ZERO);
-        writeUntil(() -> !merged().isEmpty());
+        awaitBackup(BackupSummary::startsChain);
         long missed = cluster.await(() -> cluster.client.put(TestCluster.key(123), new byte[1]));
         writeUntil(() -> Omissions.tryPlant(outside, clusterId, missed));
         String wrong = awaitBackup(backup -> MergeId.isMerged(backup.id()) && backup.asOf() >= missed)
