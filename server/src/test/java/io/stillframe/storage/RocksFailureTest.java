@@ -12,6 +12,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.TestStore.Kind;
 import io.stillframe.storage.base.RocksLibrary;
+import io.stillframe.storage.run.Segment;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -74,6 +75,32 @@ class RocksFailureTest {
             Files.delete(largestFile(subject.directory));
 
             assertThatThrownBy(subject::open).isInstanceOf(DamagedStoreException.class);
+        }
+    }
+
+    @Test
+    void aPageThatAScanHasKeptDoesNotHideTheDamageThatAGetMeets() throws IOException {
+        try (TestStore subject = loadedAndClosed(false)) {
+            subject.open();
+            assertThat(subject.rows()).hasSize(KEYS);
+            Segment segment = ((MvccStore) subject.store)
+                    .runs()
+                    .getFirst()
+                    .slices()
+                    .getFirst()
+                    .segment();
+            Path path = subject.directory.resolve("history/%012d.seg".formatted(segment.id()));
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                int inLastPage = segment.summary().indexOffset() - 1;
+                file.seek(inLastPage);
+                int old = file.read();
+                file.seek(inLastPage);
+                file.write(~old);
+            }
+
+            assertThatThrownBy(() -> IntStream.range(0, KEYS).forEach(number -> subject.store.latest(key(number))))
+                    .isInstanceOf(DamagedStoreException.class);
+            assertThat(subject.store.damagedAmong(List.of(Span.ALL))).containsExactly(Span.ALL);
         }
     }
 

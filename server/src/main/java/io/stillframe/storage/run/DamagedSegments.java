@@ -33,6 +33,8 @@ public final class DamagedSegments {
     public Set<Span> examine(List<Run> runs, List<Span> spans) {
         Set<Span> spoilt = new HashSet<>();
         for (Segment segment : List.copyOf(unreadable)) {
+            // A sound copy in memory would hide damage that requests, which never use it, go on meeting.
+            segment.owner().readAhead().forget(segment);
             boolean readable = true;
             for (Run run : runs) {
                 for (Slice slice : run.slices()) {

@@ -87,6 +87,14 @@ final class ReadAhead {
         period++;
     }
 
+    synchronized void forget(Segment segment) {
+        kept.entrySet().removeIf(entry -> {
+            boolean goes = entry.getKey().segment() == segment;
+            bytes -= goes ? entry.getValue().bytes() : 0;
+            return goes;
+        });
+    }
+
     private synchronized @Nullable Object get(Place place) {
         Kept found = kept.get(place);
         if (found == null) {
