@@ -72,7 +72,7 @@ Thirteen patches were written with these features, and first run later. Their te
 | `merge-forgets-holds` | None of the test's few `bank` seeds noticed it | Two scripted cases in `TransactionTest` |
 
 We also tried to make `repair` seeds catch the third. With no increments in a quarter of the writes, none of 100 seeds did. With the lost
-nodes also cut off for their last 100 ms in three seeds of ten, none of 200 did. Both changes were taken out again. So passing seeds say little about
+nodes also cut off for their last 100 ms in three seeds of ten, none of 200 did. Both changes (0a770eb0) were taken out again. So passing seeds say little about
 an acknowledged transaction whose decision is lost.
 
 `repair-reports-no-window` and `decision-is-forgotten-early` are still caught only by fixed seeds, whose stories shift with every change.

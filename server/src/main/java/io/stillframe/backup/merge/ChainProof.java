@@ -65,6 +65,9 @@ public final class ChainProof {
     private long looksAnswered;
     private boolean closed;
 
+    /** The schedule has saved everything up to this time, and holds the history from there on. */
+    private long saved;
+
     public ChainProof(Term term, long schedule, Crew crew, ProofLedger ledger, Runnable onProved) {
         this.term = term;
         this.schedule = schedule;
@@ -76,6 +79,7 @@ public final class ChainProof {
 
     /** Starts what is due, given the time up to which the schedule has saved everything. Call it about once a second. */
     public void advance(long saved) {
+        this.saved = saved;
         if (!looking && term.cluster().loop().nanoTime() - lookAtNanos >= 0) {
             look();
         }
@@ -86,8 +90,7 @@ public final class ChainProof {
                     samples.stream()
                             .filter(sample -> sample.asOf() <= saved)
                             .limit(BATCH_MAX)
-                            .toList(),
-                    saved);
+                            .toList());
         }
     }
 
@@ -173,7 +176,7 @@ public final class ChainProof {
         }
     }
 
-    private void compare(long since, List<Sample> batch, long saved) {
+    private void compare(long since, List<Sample> batch) {
         if (batch.isEmpty()) {
             trouble = null;
             return;
@@ -185,7 +188,7 @@ public final class ChainProof {
                     samples.remove(batch.get(index));
                     Pass pass = openPass();
                     if (pass != null && pass.since() == since) {
-                        onVerdict(pass, batch.get(index), ((Answer.Compared) answer).verdict(), saved);
+                        onVerdict(pass, batch.get(index), ((Answer.Compared) answer).verdict());
                     }
                 })
                 .start();
@@ -208,12 +211,12 @@ public final class ChainProof {
         }
     }
 
-    private void onVerdict(Pass pass, Sample sample, SampleCheck.Verdict verdict, long saved) {
+    private void onVerdict(Pass pass, Sample sample, SampleCheck.Verdict verdict) {
         if (verdict.base() == null || !pass.isProvedBy(verdict.base())) {
             return;
         }
         if (verdict.differs()) {
-            onDifference(sample, saved);
+            onDifference(sample);
             return;
         }
         ledger.onEqual(sample.span());
@@ -222,8 +225,8 @@ public final class ChainProof {
         }
     }
 
-    /** The sample's history may have gone by now. The schedule holds that of the newest saved moment. */
-    private void onDifference(Sample sample, long saved) {
+    /** The sample's history may have gone by now, and so may that of the moment that was the newest when the comparison began. */
+    private void onDifference(Sample sample) {
         String found = "found that its backups differ from the cluster as of " + Timestamps.format(sample.asOf());
         String vague = found + ", in the keys " + sample.span();
         doubt(vague, sample.asOf());
