@@ -4,7 +4,7 @@ import base64
 import concurrent.futures
 import json
 
-from faults.record import CLIENT_PREFIXES
+from faults.record import BACKED_UP_PREFIXES
 from faults.recorder.backups import MARKS
 from harness.waits import Failed
 
@@ -43,5 +43,5 @@ class Collection:
             if any(mark in line for mark in MARKS):
                 version = json.loads(line)
                 key, value = (text and base64.b64decode(text).decode() for text in (version["key"], version["value"]))
-                if key.startswith(CLIENT_PREFIXES):
+                if key.startswith(BACKED_UP_PREFIXES):
                     yield key, int(version["ts"]), value
