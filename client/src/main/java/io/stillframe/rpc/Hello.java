@@ -20,7 +20,7 @@ public record Hello(
     /** Releases 0.4.0 and 0.5.0 state the format of 0.6.0, and are known by their shorter hello. */
     private static final Support FORMAT_BEFORE_V06 = new Support(1, 1);
 
-    private static final int FORMAT_WITH_EXPIRY = 3;
+    private static final int FORMAT_OF_V07 = 3;
 
     /** The version that a build uses, and the oldest that it can still work with. */
     public record Support(int version, int oldest) {
@@ -63,9 +63,9 @@ public record Hello(
                 .toBytes();
     }
 
-    /** Whether that end can read a version with a deadline, as 0.6.0 cannot. */
-    public boolean knowsExpiry() {
-        return format.version >= FORMAT_WITH_EXPIRY;
+    /** Whether that end runs 0.6.0 or earlier, and so cannot read a version with a deadline or a new kind of job. */
+    public boolean isBeforeV07() {
+        return format.version < FORMAT_OF_V07;
     }
 
     public boolean opensLink() {

@@ -124,5 +124,10 @@ public final class JobCalls {
     public record ListJobs() implements Call<JobList> {}
 
     /** Jobs, oldest first. */
-    public record JobList(List<JobInfo> jobs) {}
+    public record JobList(List<JobInfo> jobs) implements Call.NewerReply {
+        @Override
+        public JobList forPreviousRelease() {
+            return new JobList(jobs.stream().map(JobInfo::forPreviousRelease).toList());
+        }
+    }
 }

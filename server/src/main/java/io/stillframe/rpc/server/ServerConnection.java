@@ -6,6 +6,7 @@ import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Network;
 import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Limits;
@@ -56,7 +57,7 @@ final class ServerConnection implements Network.Receiver {
     private int callerNode = RangeDescriptor.NO_NODE;
 
     /** Set before the phase that lets requests in. */
-    private boolean knowsExpiry;
+    private boolean callerIsOlder;
 
     ServerConnection(RpcServer server, Connection connection) {
         this.server = server;
@@ -166,7 +167,7 @@ final class ServerConnection implements Network.Receiver {
                 return;
             }
         }
-        knowsExpiry = caller.knowsExpiry();
+        callerIsOlder = caller.isBeforeV07();
         callerNode = caller.nodeId();
         phase = caller.opensLink() ? Phase.PEER_FRAMES : Phase.REQUESTS;
         connection.send(own.toFrame());
@@ -275,7 +276,7 @@ final class ServerConnection implements Network.Receiver {
             return;
         }
         Futures.attempt(() -> server.answer(pass, name, json, cargo)
-                        .thenApply(reply -> Frames.reply(id, server.self.now(), reply)))
+                        .thenApply(reply -> Frames.reply(id, server.self.now(), readable(reply))))
                 .whenComplete((frame, failure) -> {
                     backlog.finish(cost);
                     onEnd.run();
@@ -287,6 +288,10 @@ final class ServerConnection implements Network.Receiver {
                 });
     }
 
+    private Object readable(Object reply) {
+        return callerIsOlder && reply instanceof Call.NewerReply newer ? newer.forPreviousRelease() : reply;
+    }
+
     private void fail(long id, String name, Throwable failure) {
         if (!(failure instanceof StillframeException)) {
             LOG.error("The handler of {} failed", name, failure);
@@ -295,7 +300,7 @@ final class ServerConnection implements Network.Receiver {
     }
 
     private void respond(long id, Response response) {
-        byte[] frame = Frames.response(id, server.self.now(), knowsExpiry ? response : response.withoutDeadlines());
+        byte[] frame = Frames.response(id, server.self.now(), callerIsOlder ? response.withoutDeadlines() : response);
         if (connection.send(frame)) {
             countFailure(response);
         } else {
