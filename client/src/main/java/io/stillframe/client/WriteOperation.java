@@ -2,7 +2,6 @@ package io.stillframe.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -275,7 +274,7 @@ final class WriteOperation<T> extends Operation<T> {
                 if (isUnsettled()) {
                     retry();
                 } else {
-                    fail(crossesGroups ? ErrorCode.CROSSGROUP : ErrorCode.ERR, failure.message());
+                    fail(write.codeBeforeUpgrade(), failure.message());
                 }
             }
             // These depend only on the write, or are its recorded outcome, so they hold for every attempt.

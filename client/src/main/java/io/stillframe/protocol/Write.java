@@ -104,6 +104,16 @@ public record Write(
         return hasDeadline() || anchor != null || !scans.isEmpty() || hasNewSteps();
     }
 
+    /** Whether it is refused until every node runs 0.7.0. */
+    public boolean needsUpgrade() {
+        return hasNewFields() || crossesGroups();
+    }
+
+    /** What its caller is told then. */
+    public ErrorCode codeBeforeUpgrade() {
+        return crossesGroups() ? ErrorCode.CROSSGROUP : ErrorCode.ERR;
+    }
+
     boolean hasNewSteps() {
         for (int i = 0; i < steps.size(); i++) {
             Step step = steps.get(i);

@@ -36,13 +36,13 @@ import org.jspecify.annotations.Nullable;
 record ClientBackend(
         AsyncClient client,
         Loop loop,
-        LocalReads local,
+        OwnNode local,
         AtomicLong highestSeen,
         @Nullable ClientBackend large,
         LongSupplier goneNanos)
         implements Backend {
     static ClientBackend open(
-            Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self, LocalReads local) {
+            Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self, OwnNode local) {
         AtomicLong highestSeen = new AtomicLong();
         ClientBackend large = new ClientBackend(
                 new AsyncClient(environment, largeLoop, cluster, self, highestSeen),
@@ -90,8 +90,14 @@ record ClientBackend(
         return client.scan(span, asOf, limit, direction);
     }
 
+    /** A write that needs the upgrade is refused here. If it went to a leader that then died, no other could settle it. */
     @Override
     public CompletableFuture<Response.Written> write(Write write) {
+        if (local.awaitsUpgrade() && write.needsUpgrade()) {
+            return Futures.failed(
+                    write.codeBeforeUpgrade(),
+                    Response.Failure.needsUpgrade(write).message());
+        }
         return client.writeFor(goneNanos, write);
     }
 

@@ -79,7 +79,7 @@ public final class Gateway implements AutoCloseable {
             RequestWatcher watcher,
             ClientOptions cluster,
             Self self,
-            LocalReads atHand) {
+            OwnNode local) {
         int loops = Math.clamp(Runtime.getRuntime().availableProcessors() * 2 / 3, 1, LOOPS_MAX);
         // Commands are charged to the node's budgets as they arrive, so the clients need no limit of their own.
         ClientOptions unlimited = cluster.withOutstandingBytesMax(Long.MAX_VALUE);
@@ -91,7 +91,7 @@ public final class Gateway implements AutoCloseable {
                 GatewayLimits.of(environment.memory()),
                 guard,
                 watcher,
-                loop -> ClientBackend.open(environment, loop, largeLoop, unlimited, self, atHand));
+                loop -> ClientBackend.open(environment, loop, largeLoop, unlimited, self, local));
     }
 
     /** Call it once the node serves. Cold clients that all look up routes at once delay the first requests. */

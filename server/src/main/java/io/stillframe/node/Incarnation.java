@@ -11,9 +11,6 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Release;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
-import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Version;
-import io.stillframe.range.Ranges;
 import io.stillframe.security.CertificateWatch;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,7 +25,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,7 +96,7 @@ final class Incarnation {
                     console.requestWatcher(),
                     self,
                     node,
-                    this::latestAtHand);
+                    node);
             closers.push(gateway::close);
             node.serving().thenRun(gateway::warmUp);
         } catch (RuntimeException failure) {
@@ -122,11 +118,6 @@ final class Incarnation {
         var _ = thread.scheduleWithFixedDelay(
                 watch::check, 0, CertificateWatch.PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         return watch::warnings;
-    }
-
-    private @Nullable Version latestAtHand(Key key) {
-        Ranges ranges = node.ranges();
-        return ranges == null ? null : ranges.latestAtHand(key);
     }
 
     void handOver() {

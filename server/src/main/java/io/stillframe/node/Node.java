@@ -4,6 +4,7 @@ import io.stillframe.access.Guard;
 import io.stillframe.access.NoteBackupDeletion;
 import io.stillframe.disk.FailedReadException;
 import io.stillframe.environment.Environment;
+import io.stillframe.gateway.OwnNode;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
@@ -14,8 +15,10 @@ import io.stillframe.meta.Roster;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.MetaLease;
 import io.stillframe.range.RangeListener;
 import io.stillframe.range.Ranges;
@@ -42,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * simulator runs the same wiring as production. It listens at once, and then loads its identity, joins a cluster if it
  * is in none, and opens its replicas.
  */
-public final class Node implements Self {
+public final class Node implements Self, OwnNode {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private static final Duration INIT_TIMEOUT = Duration.ofSeconds(60);
@@ -65,6 +68,7 @@ public final class Node implements Self {
     private volatile @Nullable Replicas replicas;
     private volatile @Nullable JoinList joinList;
     private volatile @Nullable Readiness readiness;
+    private volatile boolean hasNews;
     private volatile boolean stopping;
 
     /** Hears of the cluster on the control loop, before the node can lead, and of served writes on any thread. */
@@ -115,6 +119,17 @@ public final class Node implements Self {
     public @Nullable Ranges ranges() {
         Replicas open = replicas;
         return open == null ? null : open.ranges();
+    }
+
+    @Override
+    public @Nullable Version latestAtHand(Key key) {
+        Ranges ranges = ranges();
+        return ranges == null ? null : ranges.latestAtHand(key);
+    }
+
+    @Override
+    public boolean awaitsUpgrade() {
+        return hasNews && !services.resultNow().agent().isUpgraded();
     }
 
     /** The least time that a write takes here, or {@link Long#MAX_VALUE} while the node does not know cluster time. */
@@ -315,6 +330,7 @@ public final class Node implements Self {
                 () -> started.diskUse().full(),
                 open.identity().replicasToCreate());
         services.complete(started);
+        started.agent().firstNews().thenRun(() -> hasNews = true);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
                 .whenComplete((_, _) -> {
                     LOG.info("Node {} is serving at {}", nodeId(), config.address());

@@ -15,8 +15,7 @@ public final class SimGateway {
 
     private SimGateway() {}
 
-    public static void start(
-            Environment environment, String address, ClientOptions cluster, Self self, LocalReads local) {
+    public static void start(Environment environment, String address, ClientOptions cluster, Self self, OwnNode local) {
         GatewayState state = new GatewayState(new GatewayLimits(CONNECTIONS_MAX, environment.memory(), STALL_TIMEOUT));
         Loop loop = environment.newLoop("redis");
         SimEventLoop eventLoop = new SimEventLoop(loop);

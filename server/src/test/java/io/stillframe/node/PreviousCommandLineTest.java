@@ -60,7 +60,8 @@ class PreviousCommandLineTest {
             JobCalls.ShowJob show = new JobCalls.ShowJob(job);
             assertThat(cluster.result(cluster.send(node, show)).kind()).isEqualTo(toThisRelease);
             assertThat(callAsPrevious(node, show, JobInfo.class).kind()).isEqualTo(toPrevious);
-            assertThat(callAsPrevious(node, new JobCalls.ListJobs(), JobCalls.JobList.class).jobs())
+            assertThat(callAsPrevious(node, new JobCalls.ListJobs(), JobCalls.JobList.class)
+                            .jobs())
                     .filteredOn(listed -> listed.job() == job)
                     .extracting(JobInfo::kind)
                     .containsExactly(toPrevious);

@@ -26,7 +26,7 @@ final class TestNode implements NodeConfig.Listener {
     private final Simulator simulator;
     private final String zone;
     private final MemoryDestination destination;
-    private SimProcess process;
+    SimProcess process;
 
     TestNode(Simulator simulator, int number, String zone, List<String> join, MemoryDestination destination) {
         this.destination = destination;

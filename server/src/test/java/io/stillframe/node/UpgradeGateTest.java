@@ -1,15 +1,19 @@
 package io.stillframe.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.gateway.SimGateway;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Release;
 import io.stillframe.meta.UserCalls;
+import io.stillframe.net.Connection;
 import io.stillframe.net.Network;
 import io.stillframe.node.NodeDisk.Item;
 import io.stillframe.protocol.ErrorCode;
@@ -23,11 +27,13 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Hello;
+import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimProcess;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What is new in a release waits until every node runs it. */
@@ -198,6 +204,43 @@ class UpgradeGateTest {
                 .isInstanceOfSatisfying(
                         StillframeException.class,
                         refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.EXPIRED));
+    }
+
+    @Test
+    void aRedisWriteThatNeedsTheUpgradeIsRefusedAtOnceEvenIfItsLeaderFails() {
+        found(Release.PREVIOUS);
+        cluster.awaitServing();
+        TestNode gateway = cluster.nodes.getFirst();
+        TestNode leader = cluster.nodes.get(1);
+        cluster.call(new Admin.MoveLease(Key.of("a"), leader.id()));
+        StringBuilder replies = new StringBuilder();
+        Consumer<String> redis = connectByRedis(gateway, replies);
+        redis.accept("SET a 0\r\n");
+        cluster.eventually("a reply", () -> !replies.isEmpty());
+
+        leader.freeze(Duration.ofMinutes(1));
+        redis.accept("MSET a 1 z 1\r\nSET b 1 PX 5000\r\n");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(replies.toString().lines().map(line -> line.split(" ", 2)[0]))
+                .containsExactly("+OK", "-CROSSGROUP", "-ERR");
+    }
+
+    private Consumer<String> connectByRedis(TestNode node, StringBuilder replies) {
+        String address = node.machine.name() + ":7401";
+        SimGateway.start(node.process, address, ClientOptions.of(node.address), node.node, node.node);
+        SimProcess user = cluster.simulator.newMachine("user").start();
+        Loop loop = user.newLoop("user");
+        Connection connection = user.network().connect(address, loop, new Network.Receiver() {
+            @Override
+            public void onFrame(byte[] frame) {
+                replies.append(new String(frame, UTF_8));
+            }
+
+            @Override
+            public void onClosed(String reason) {}
+        });
+        return commands -> loop.execute(() -> connection.send(commands.getBytes(UTF_8)));
     }
 
     @Test

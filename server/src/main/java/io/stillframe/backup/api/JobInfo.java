@@ -55,9 +55,37 @@ public record JobInfo(
         boolean needsKey,
         boolean mayLackKeys,
         @Nullable KeyChanges changes,
-        boolean dryRun) implements Call.NewerReply {
+        boolean dryRun)
+        implements Call.NewerReply {
     @Override
     public JobInfo forPreviousRelease() {
-        return new JobInfo(job, kind.forPreviousRelease(), state, uri, from, asOf, startedAt, elapsedSeconds, doneBytes, progress, bytesPerSecond, secondsLeft, waitingFor, historyHeldSeconds, error, id, versions, bytes, scannedBytes, fingerprint, keys, schedule, lagSeconds, needsKey, mayLackKeys, changes, dryRun);
+        return new JobInfo(
+                job,
+                kind.forPreviousRelease(),
+                state,
+                uri,
+                from,
+                asOf,
+                startedAt,
+                elapsedSeconds,
+                doneBytes,
+                progress,
+                bytesPerSecond,
+                secondsLeft,
+                waitingFor,
+                historyHeldSeconds,
+                error,
+                id,
+                versions,
+                bytes,
+                scannedBytes,
+                fingerprint,
+                keys,
+                schedule,
+                lagSeconds,
+                needsKey,
+                mayLackKeys,
+                changes,
+                dryRun);
     }
 }

@@ -7,9 +7,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Release;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
-import io.stillframe.protocol.Version;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.FailedSync;
@@ -249,14 +247,8 @@ final class Host implements NodeConfig.Listener {
                 startedRelease));
         cluster = node.cluster();
         if (world.shape().has(Extra.REDIS)) {
-            SimGateway.start(
-                    process, Shape.redisAddress(machine.name()), ClientOptions.of(address), node, this::latestAtHand);
+            SimGateway.start(process, Shape.redisAddress(machine.name()), ClientOptions.of(address), node, node);
         }
-    }
-
-    private @Nullable Version latestAtHand(Key key) {
-        Ranges ranges = ranges();
-        return ranges == null ? null : ranges.latestAtHand(key);
     }
 
     private void onEnded(boolean powerLost) {

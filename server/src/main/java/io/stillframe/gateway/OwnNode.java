@@ -4,9 +4,12 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import org.jspecify.annotations.Nullable;
 
-/** The gateway's own node, for reads that need no message. Any thread may call it. */
-public interface LocalReads {
+/** The gateway's own node, for answers that need no message. Any thread may call it. */
+public interface OwnNode {
     /** The key's newest version, or null unless this node holds its lease and has it in memory. */
     @Nullable
     Version latestAtHand(Key key);
+
+    /** Whether the metadata leader has told this node that some node still runs 0.6.0. */
+    boolean awaitsUpgrade();
 }
