@@ -6,6 +6,7 @@ server is cut for a while. Every backup and restore must equal the clients' own 
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import random
 import shutil
@@ -23,6 +24,8 @@ from harness.cluster import LocalCluster
 from harness.command_line import LAUNCHER, ROOT, CommandLine
 
 NODES = 3
+RESTORES_AT_ONCE = 2
+PORTS_PER_RESTORE = 40
 
 
 def live_and_restore(options, folder):
@@ -48,9 +51,17 @@ def live_and_restore(options, folder):
         moments = {random.randint(min(first, last), last) for _ in range(options.restores)}
         if options.every_backup:
             moments |= {int(backup["as_of"]) for backup in collection.list()}
-        for moment in sorted(moments):
-            days.restore(moment, options.base_port + 40)
+        restore_all(days, sorted(moments), options.base_port)
     return use
+
+
+def restore_all(days: run.Days, moments: list[int], base_port: int) -> None:
+    def restore_share(lane: int) -> None:
+        for moment in moments[lane::RESTORES_AT_ONCE]:
+            days.restore(moment, base_port + lane * PORTS_PER_RESTORE)
+
+    with concurrent.futures.ThreadPoolExecutor(RESTORES_AT_ONCE) as pool:
+        list(pool.map(restore_share, range(RESTORES_AT_ONCE)))
 
 
 def has_levelled_off(use):
