@@ -40,6 +40,7 @@ final class Dispatcher {
     final SearchPace searchPace;
     final Successors successors = new Successors(this);
     final Session session;
+    final TransactionBacklog transactionBacklog;
     final Duration timeout;
     final MemoryBudget gathered;
     final Rereads rereads;
@@ -91,6 +92,7 @@ final class Dispatcher {
         searchPace = new SearchPace(loop, nodes);
         session = new Session(sessionId);
         timeout = options.timeout();
+        transactionBacklog = new TransactionBacklog(loop, timeout);
         rereads = new Rereads(loop, NodeWindow.patienceNanos(timeout));
         budget = new MemoryBudget("outstanding", options.outstandingBytesMax());
     }
@@ -366,7 +368,7 @@ final class Dispatcher {
         scheduleSweep();
     }
 
-    /** Refuses the operation if it has waited too long for a node that is overloaded. Returns whether it has ended. */
+    /** Refuses the operation if it has waited too long in an overload. Returns whether it has ended. */
     private boolean shed(Operation<?> operation, long nowNanos) {
         boolean tooLate =
                 nowNanos - operation.startNanos > NodeWindow.lastRefusalNanos(NodeWindow.patienceNanos(timeout));
@@ -376,6 +378,10 @@ final class Dispatcher {
                 && range.leader != RangeDescriptor.NO_NODE
                 && windowFor(operation, range.leader).sheds(operation)) {
             operation.fail(ErrorCode.OVERLOADED, "node " + range.leader + " cannot keep up; retry after a pause");
+        } else if (operation.awaitsItsTurn() && transactionBacklog.sheds(nowNanos - operation.startNanos)) {
+            operation.fail(
+                    ErrorCode.OVERLOADED,
+                    "transactions on its keys are being made faster than they end; retry after a pause");
         }
         return operation.isFinished();
     }

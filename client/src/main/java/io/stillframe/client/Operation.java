@@ -93,6 +93,11 @@ abstract class Operation<T> implements RpcConnection.Listener {
         return false;
     }
 
+    /** Whether {@link TransactionOrder} holds it back. If so, it has never been sent. */
+    boolean awaitsItsTurn() {
+        return false;
+    }
+
     /** Whether it can be sent there now. If not, it has seen to it that it is woken. */
     boolean prepareFor(RpcConnection connection) {
         return true;

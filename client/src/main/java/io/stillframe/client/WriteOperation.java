@@ -52,6 +52,7 @@ final class WriteOperation<T> extends Operation<T> {
     private boolean mayBeBlocked;
 
     private boolean blocked;
+    private boolean inBacklog;
     private @Nullable List<WriteOperation<?>> blocking;
 
     /** It gets these with its first attempt. */
@@ -160,6 +161,11 @@ final class WriteOperation<T> extends Operation<T> {
         return false;
     }
 
+    @Override
+    boolean awaitsItsTurn() {
+        return blocked && !isFinished();
+    }
+
     private boolean isBlocked() {
         if (mayBeBlocked && !blocked) {
             WriteOperation<?> blocker = session.transactions.blockerOf(this);
@@ -179,6 +185,10 @@ final class WriteOperation<T> extends Operation<T> {
         blocking = blocking == null ? new ArrayList<>(1) : blocking;
         blocking.add(later);
         later.blocked = true;
+        if (later.crossesGroups && !later.inBacklog) {
+            later.inBacklog = true;
+            dispatcher.transactionBacklog.add();
+        }
     }
 
     @Override
@@ -298,6 +308,9 @@ final class WriteOperation<T> extends Operation<T> {
         wakeFollowers();
         if (crossesGroups && ordered) {
             session.transactions.remove(this);
+        }
+        if (inBacklog) {
+            dispatcher.transactionBacklog.remove(startNanos, /* wasSent= */ lane != null);
         }
         if (blocking != null) {
             for (WriteOperation<?> later : blocking) {

@@ -3,11 +3,14 @@ package io.stillframe.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.KnownIssue;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Validation;
+import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -234,6 +237,78 @@ class OverloadTest extends ModelTestBase {
         simulator.runFor(Duration.ofSeconds(1));
         assertThat(served).isEqualTo(taken);
         assertThat(cluster.history).as("a refused write wrote nothing").hasSize(taken);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 200})
+    void writesBehindSlowTransactionsAreRefusedEarlyAndNoneTimesOut(int answerMillis) {
+        answerAfter(Duration.ofMillis(answerMillis));
+        offerTransactionsAndPutsOfOneKey(60);
+        assertThat(served).isGreaterThan(60_000 / answerMillis * 9 / 10);
+        assertThat(refused).isPositive();
+        assertThat(slowestRefusalNanos).isLessThan(3 * SECOND_NANOS);
+
+        answerAfter(Duration.ofMillis(2));
+        offerTransactionsAndPutsOfOneKey(1);
+        int refusedBefore = refused;
+        offerTransactionsAndPutsOfOneKey(2);
+
+        assertThat(refused).isEqualTo(refusedBefore);
+        assertThat(unfinished()).isZero();
+        assertThat(cluster.history).as("a refused write wrote nothing").hasSize(writesServed);
+    }
+
+    @Test
+    void noWriteTimesOutBehindTransactionsSoSlowThatTheyFirstLookLikeAFailover() {
+        answerAfter(Duration.ofSeconds(1));
+        offerTransactionsAndPutsOfOneKey(40);
+        answerAfter(Duration.ofMillis(2));
+        simulator.runFor(Duration.ofSeconds(5));
+
+        assertThat(served).isGreaterThan(35);
+        assertThat(unfinished()).isZero();
+    }
+
+    @Test
+    void transactionsThatMeetTwoStallsInARowAreNotRefused() {
+        answerAfter(Duration.ofMillis(10));
+        offerTransactionsAndPutsOfOneKey(1);
+        answerAfter(Duration.ofSeconds(2));
+        offerTransactionsAndPutsOfOneKey(6);
+        answerAfter(Duration.ofMillis(10));
+        offerTransactionsAndPutsOfOneKey(10);
+
+        assertThat(served).isEqualTo(started);
+    }
+
+    @Test
+    void aBatchOfTransactionsThatTakesLongIsNotRefused() {
+        answerAfter(Duration.ofMillis(50));
+        IntStream.range(0, 120).forEach(_ -> startTransactionAndPut());
+        simulator.runFor(Duration.ofSeconds(15));
+
+        assertThat(served).isEqualTo(started);
+    }
+
+    private void answerAfter(Duration delay) {
+        cluster.interceptor = (node, request, reply) ->
+                simulator.after(delay.toNanos(), () -> reply.accept(cluster.answer(node, request)));
+    }
+
+    private void offerTransactionsAndPutsOfOneKey(int seconds) {
+        for (int i = 0; i < 25 * seconds; i++) {
+            startTransactionAndPut();
+            simulator.runFor(Duration.ofMillis(40));
+        }
+    }
+
+    /** The model has no two-phase commit, so the two groups lie in one range. The client cannot count on that. */
+    private void startTransactionAndPut() {
+        Write transaction = new Write(
+                List.of(new Condition.HasVersion(Key.of("other"), 0)), List.of(Step.put(KEY, bytes("t"))), false);
+        track(clients.getFirst().write(transaction), true);
+        track(clients.getFirst().put(KEY, bytes("v")), true);
+        started += 2;
     }
 
     private void loseAThirdOfTheNodesAt(int perSecond) {
