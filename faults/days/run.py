@@ -122,7 +122,8 @@ class Days:
         require({job["id"] for job in jobs} == self._collection.recorded, "a backup was deleted too soon")
         if self._worker:
             self._require_merged_fulls(exported=len(fulls))
-        require(len(self._collection.list()) < len(jobs), "no backup was deleted")
+        listed = {backup["id"] for backup in self._collection.list()}
+        require(self._collection.recorded - listed, "no backup was deleted")
         persist(lambda: self._collection.require_no_leftovers(self._server.sizes()), 30)
         self._cli.offline("backup", "verify", *self._collection.words)
         return int(now)
