@@ -21,11 +21,14 @@ import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,9 @@ public final class ReadBacks implements AutoCloseable {
 
     private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
 
+    /** A worker's answer takes seconds however small the backup, and rounds can be folded more often than that. */
+    private static final int BACKUPS_AT_ONCE_WITH_WORKERS = 16;
+
     record Progress(Key readUpTo) {}
 
     private final Term term;
@@ -50,7 +56,7 @@ public final class ReadBacks implements AutoCloseable {
     private final MetaTable<Progress> rows;
     private final String prefix;
     private final SequencedSet<String> sound = new LinkedHashSet<>();
-    private CompletableFuture<Void> reading = CompletableFuture.allOf();
+    private final Map<Spread, CompletableFuture<Void>> readings = new LinkedHashMap<>();
     private @Nullable String trouble;
     private boolean closed;
 
@@ -80,15 +86,8 @@ public final class ReadBacks implements AutoCloseable {
             return completedFuture(false);
         }
         keepProgressOf(wanted);
-        CompletableFuture<?> done = CompletableFuture.allOf();
         List<String> troubles = new ArrayList<>();
-        for (String id : wanted) {
-            done = done.thenCompose(_ -> read(location, id))
-                    .handle((_, failure) -> failure == null
-                            ? remember(id)
-                            : troubles.add(Trouble.of(failure).reason()));
-        }
-        return done.thenApply(_ -> {
+        return readAll(location, wanted, troubles).thenApply(_ -> {
             trouble = troubles.isEmpty() ? null : troubles.getFirst();
             keepProgressOf(wanted.stream().filter(id -> !sound.contains(id)).toList());
             return troubles.size() < wanted.size();
@@ -103,7 +102,22 @@ public final class ReadBacks implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        reading.cancel(false);
+        List.copyOf(readings.values()).forEach(reading -> reading.cancel(false));
+    }
+
+    private CompletableFuture<Void> readAll(Location location, List<String> ids, List<String> troubles) {
+        CompletableFuture<Void> done = CompletableFuture.allOf();
+        int atOnce = crew.liveWorkers() > 0 ? BACKUPS_AT_ONCE_WITH_WORKERS : 1;
+        for (List<String> some :
+                ids.stream().gather(Gatherers.windowFixed(atOnce)).toList()) {
+            done = done.thenCompose(_ -> CompletableFuture.allOf(some.stream()
+                    .map(id -> Futures.attempt(() -> read(location, id))
+                            .handle((_, failure) -> failure == null
+                                    ? remember(id)
+                                    : troubles.add(Trouble.of(failure).reason())))
+                    .toArray(CompletableFuture[]::new)));
+        }
+        return done;
     }
 
     private CompletableFuture<Void> read(Location location, String id) {
@@ -128,7 +142,9 @@ public final class ReadBacks implements AutoCloseable {
             }
         };
         Loop.Timer saving = term.cluster().loop().repeat(SAVE_EVERY, saveProgress);
-        reading = spread.start();
+        CompletableFuture<Void> reading = spread.start();
+        readings.put(spread, reading);
+        reading.whenComplete((_, _) -> readings.remove(spread));
         return reading.whenComplete((_, _) -> saving.cancel()).exceptionally(failure -> {
             saveProgress.run();
             Trouble why = Trouble.of(failure);
