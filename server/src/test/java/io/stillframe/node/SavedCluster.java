@@ -1,14 +1,22 @@
 package io.stillframe.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.access.User;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.UserCalls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
 import io.stillframe.sim.SimDisk;
+import io.stillframe.sim.Simulator;
 import io.stillframe.storage.SavedFiles;
 import java.io.File;
 import java.io.IOException;
@@ -26,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,6 +58,19 @@ final class SavedCluster implements AutoCloseable {
 
     static final String RESTORED_LAST = "restored/last";
 
+    /** From 0.7.0 on, these keys hold their own names for so long. The first is in a segment, and has expired. */
+    static final Map<String, Duration> LIFETIMES = Map.of(
+            "expiring/gone", Duration.ofSeconds(10),
+            "expiring/flushed", Duration.ofDays(1),
+            "expiring/last", Duration.ofHours(1));
+
+    /** Each pair lies in two ranges, and holds "before". A transaction has prepared to write "after" to it. */
+    static final List<String> COMMITTED = List.of("a/committed", "z/committed");
+
+    static final List<String> UNDECIDED = List.of("a/undecided", "z/undecided");
+
+    static final User RISK = new User(List.of(Key.of("orders/")), List.of(Key.of("risk/")), false, false);
+
     private static final int KEYS = 60;
     private static final long MEMORY_BYTES = 128 << 20;
 
@@ -63,8 +85,12 @@ final class SavedCluster implements AutoCloseable {
     }
 
     SavedCluster(Path folder, long seed, int size) throws IOException {
+        this(folder, new Simulator(seed), size);
+    }
+
+    private SavedCluster(Path folder, Simulator simulator, int size) throws IOException {
         this.folder = folder;
-        cluster = new TestCluster(seed);
+        cluster = new TestCluster(simulator);
         List<String> join =
                 IntStream.rangeClosed(1, size).mapToObj(TestNode::addressOf).toList();
         for (int number = 1; number <= size; number++) {
@@ -79,7 +105,7 @@ final class SavedCluster implements AutoCloseable {
     /** Takes the path of the zip file to make, and an empty folder to work in. */
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[1]);
-        try (SavedCluster saved = new SavedCluster(folder, 1);
+        try (SavedCluster saved = new SavedCluster(folder, new Simulator(1).withSeveralRangeLoops(), 3);
                 FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
             saved.fill();
             // Closing would flush the stores. As after a crash, the last round is only in the logs.
@@ -172,6 +198,8 @@ final class SavedCluster implements AutoCloseable {
                 cluster.set("history.retention", "30d");
                 backUpAndDelete(List.of(RESTORED_AND_FLUSHED, RESTORED_LAST));
                 restore(RESTORED_AND_FLUSHED);
+                putExpiring("expiring/gone");
+                putExpiring("expiring/flushed");
             }
             write(round);
             cluster.runFor(round < ROUNDS - 1 ? Duration.ofSeconds(90) : Duration.ZERO);
@@ -185,6 +213,50 @@ final class SavedCluster implements AutoCloseable {
                 "a checkpoint", () -> cluster.call(new JobCalls.ShowJob(job)).doneBytes() > 0);
         cluster.call(new JobCalls.PauseJob(job));
         restore(RESTORED_LAST);
+        cluster.call(new UserCalls.SetUser("risk", RISK.read(), RISK.write(), false));
+        cluster.call(new UserCalls.SetUser("former", List.of(), List.of(), true));
+        cluster.call(new UserCalls.RevokeUser("former"));
+        putExpiring("expiring/last");
+        leaveTransactionsPrepared();
+        assertThat(cluster.nodes).anyMatch(node -> node.process.rangeLoops() > 1);
+    }
+
+    private void putExpiring(String key) {
+        cluster.result(cluster.client().put(Key.of(key), Key.of(key).bytes(), LIFETIMES.get(key)));
+    }
+
+    /** Each of two nodes coordinates one. The outcome of one, and the vote on the other, are on a slow link. */
+    private void leaveTransactionsPrepared() {
+        TestNode first = cluster.place(Key.of(COMMITTED.getFirst()), List.of(1));
+        TestNode second = cluster.place(Key.of(COMMITTED.getLast()), List.of(2));
+        cluster.result(transact(COMMITTED, "before"));
+        cluster.result(transact(UNDECIDED.reversed(), "before"));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        cluster.simulator
+                .network()
+                .setExtraDelay(
+                        first.machine, second.machine, Duration.ofMillis(300).toNanos());
+        cluster.result(transact(COMMITTED, "after"));
+        cluster.runFor(Duration.ofMillis(20));
+        long heldForCommitted = heldOn(first);
+        CompletableFuture<?> undecided = transact(UNDECIDED.reversed(), "after");
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(heldOn(second)).isPositive();
+        assertThat(heldOn(first)).isGreaterThan(heldForCommitted);
+        assertThat(undecided).isNotDone();
+    }
+
+    private static long heldOn(TestNode node) {
+        return node.process.memory().budget(NodeMemory.Share.TRANSACTIONS).heldBytes();
+    }
+
+    private CompletableFuture<?> transact(List<String> keys, String value) {
+        List<Step> steps = keys.stream()
+                .<Step>map(key -> Step.put(Key.of(key), Key.of(value).bytes()))
+                .toList();
+        return cluster.client().write(new Write(List.of(), steps, false));
     }
 
     private void backUpAndDelete(List<String> keys) {

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.access.User;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -10,8 +11,10 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.UserCalls;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
 import io.stillframe.storage.SavedFiles;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -35,13 +38,13 @@ class SavedClusterTest {
         "data-format-1.zip, 1, false",
         "data-format-2.zip, 3, true",
         "data-format-3.zip, 3, true",
-        "data-format-4.zip, 3, true"
+        "data-format-4.zip, 3, true",
+        "data-0.6.0.zip, 3, true",
+        "data-0.7.0.zip, 3, true"
     })
     void dataDirectoriesOfEveryEarlierVersionOpenWhole(
             String fixture, long pausedJob, boolean restored, @TempDir Path folder) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", fixture))) {
-            SavedFiles.copy(zip.getPath("/"), folder);
-        }
+        unpack(fixture, folder);
         try (SavedCluster saved = new SavedCluster(folder, 2)) {
             cluster = saved.cluster;
             cluster.awaitServing();
@@ -56,9 +59,7 @@ class SavedClusterTest {
     /** Version 0.5.0 wrote these after failed increments and large replies, and could not open them itself. */
     @Test
     void dataDirectoriesWithTheReceiptsOfFailedWritesOpenWhole(@TempDir Path folder) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/data-with-failed-writes.zip"))) {
-            SavedFiles.copy(zip.getPath("/"), folder);
-        }
+        unpack("data-with-failed-writes.zip", folder);
         try (SavedCluster saved = new SavedCluster(folder, 2)) {
             cluster = saved.cluster;
             cluster.awaitServing();
@@ -71,6 +72,41 @@ class SavedClusterTest {
                         .containsExactly("seven", "v".repeat(20_000), "2", "only in the log");
             }
         }
+    }
+
+    @Test
+    void usersDeadlinesAndPreparedTransactionsOfVersion07OpenWhole(@TempDir Path folder) throws IOException {
+        unpack("data-0.7.0.zip", folder);
+        try (SavedCluster saved = new SavedCluster(folder, 2)) {
+            cluster = saved.cluster;
+            cluster.awaitServing();
+
+            assertThat(SavedCluster.COMMITTED).map(cluster::get).containsExactly("after", "after");
+            assertThat(SavedCluster.UNDECIDED).map(cluster::get).containsExactly("before", "before");
+            assertThat(cluster.call(new UserCalls.ListUsers()).users())
+                    .isEqualTo(Map.of("risk", SavedCluster.RISK, "former", User.REVOKED));
+            assertSameDeadlines();
+        }
+    }
+
+    private static void unpack(String fixture, Path folder) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources", fixture))) {
+            SavedFiles.copy(zip.getPath("/"), folder);
+        }
+    }
+
+    /** A key that has expired reads as if it had been deleted at its deadline. */
+    private void assertSameDeadlines() {
+        SavedCluster.LIFETIMES.forEach((name, lifetime) -> {
+            Key key = Key.of(name);
+            Version latest = cluster.result(cluster.client().get(key));
+            Version written =
+                    latest.isLive() ? latest : cluster.result(cluster.client().getAsOf(key, latest.timestamp() - 1));
+
+            assertThat(latest.isLive()).isEqualTo(!name.equals("expiring/gone"));
+            assertThat(written.value()).isEqualTo(key.bytes());
+            assertThat(written.expires() - written.timestamp()).isEqualTo(lifetime.toNanos());
+        });
     }
 
     private void assertSameMetadata() {

@@ -24,7 +24,7 @@ class SavedStoreTest {
     private final Model model = SavedStore.model();
 
     @ParameterizedTest
-    @ValueSource(strings = {"store-format-4.zip", "store-format-5.zip"})
+    @ValueSource(strings = {"store-format-4.zip", "store-format-5.zip", "store-format-6.zip"})
     void itHoldsEveryVersionBeforeWhileAndAfterItIsCompacted(String sample, @TempDir Path directory)
             throws IOException {
         unpack(sample, directory);
