@@ -407,3 +407,19 @@ Transactions brought 13 accounts, whose balances are added up apart from the rep
 | Transactions' first build, on four cores that were shared with much else | Failed: no incremental began within the retention. It was stopped before its verdict |
 | The same build, on twelve quiet cores, 100 s | Passed, with 73,973 requests and 826 sums |
 | 4db0956d, `--upgrade-from` 0.6.0 `--aged --continuous --seconds 480 --faults lose-node kill-coordinator` | Failed one promise: 0.6.0 answers `IFATLEAST` with a syntax error, which the checker counted. It now excuses that until the upgrade is over, and the same record passes: 271,069 requests, 2,388 sums and three rebuilds |
+
+## Rolling upgrades with all of 0.7.0's features
+
+`--upgrade-from` 0.6.0 `--aged --continuous --seconds 480 --faults lose-node kill-coordinator`, on eight cores of their own, so with three range loops a node. The
+machine's other cores and its disk were busy.
+
+| Build | Requests | Result |
+|---|--:|---|
+| f770d060 | 261,033 | **Failed.** [One transaction got `UNKNOWN`](bugs/refused-write-ends-unknown-during-an-upgrade.md) while versions were mixed. All else held |
+| With that fix, and the first form of the client's [refusals behind transactions](overload.md#a-clients-own-transactions) | 258,783 | Passed. Beside a fault, no write on another node took over 1.6 s |
+
+An [earlier run](several-loops.md#what-checks-it) with five times the background traffic had failed on two late backups. Its record is gone, and it was not
+repeated. The test's own `export.rate` of 1 MiB a second is the likely cause, and not the product. At the usual traffic the nodes already used 51% of that rate in the
+median, and all of it at times. Five times the traffic needs a higher `--export-rate`.
+
+A cluster of three was also upgraded by hand, by the manual. That found [a fault with the old command line](bugs/old-command-line-cannot-list-jobs.md).

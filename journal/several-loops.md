@@ -97,7 +97,7 @@ beside a backup was not measured, and nor were large values or scans. The target
 | Seeds with one to four loops a node | 1,390 passed, over the eleven scenarios with whole nodes. So did 3,000 each of `raft`, `log` and `checkpoints`, which have one loop |
 | `SeveralLoopsTest`, on real threads | It fails within seconds without the outbox's lock, the journal's claims or the barrier's wait. Without the log's lock it had not ended after 40 s |
 | The fault test with three loops a node, twice for 240 s | Passed. It had no partitions or power cuts |
-| Its `overload` fault, by a tester, on six crowded cores | **Failed in all three runs** with `-XX:ActiveProcessorCount=8`, and passed once with 4. Requests got `UNKNOWN` and `UNAVAILABLE`. That flag adds other threads too, so the cause is open. One run with the flag on 32 cores passed |
+| Its `overload` fault, by a tester, on six crowded cores | **Failed in all three runs** with `-XX:ActiveProcessorCount=8`, and passed once with 4. Requests got `UNKNOWN` and `UNAVAILABLE`. One run with the flag on 32 cores passed. [The cause was in the client](bugs/writes-behind-a-clients-transactions-time-out.md), and not in the loops |
 | The same as an upgrade from 0.6.0, with five times the usual background traffic | Failed. No answer was wrong, but two backups of that traffic at the test's 1 MiB/s outlasted its wait, and ended some 20 s later |
 
 ## Wrong guesses
