@@ -108,5 +108,18 @@ Nothing leaks. To pass, the first merge must be made, proved and read back withi
 | And the worker missed sooner | The same | 105 s | 168 s | 25, 75, 98 |
 | And no needless pass | The same, with slower starts | 129 s | 190 s | 27, 67, 114 |
 
-**No run has passed.** The third pruned the exported full in the second in which the last day was measured. It made nine restores that equalled the load generator's record, and was stopped at a time limit before its verdict.
-The run's limits and timing are unchanged. It has not been tried on an idle machine, nor with more days since these changes.
+**None of those runs passed.** The third pruned the exported full in the second in which the last day was measured. It made nine restores that equalled the load generator's record, and was stopped at a time limit before its verdict.
+The run's limits and timing are unchanged.
+
+### On eight cores of its own
+
+A later run failed eight checks, because the run itself dropped the expiring keys from its dumps. With that mended, all with `--merge --every-backup`:
+
+| Build and options | The collection's days, MB | Result |
+|---|---|---|
+| f770d060 | 26, 70, 73 | **Passed.** Three merges, of which two lost their worker, and 28 restored moments |
+| f770d060, `--continuous` | 47, 84, 104 | **Failed** before its restores. Its check for deletions wrongly counted rounds, and now compares ids. Disk use had not levelled off either: [rounds piled up](bugs/folded-rounds-pile-up-behind-a-worker.md) |
+| With that fix, `--continuous` | 36, 87, 136 | **Failed** before its restores: no merge was proved in time |
+
+In the last, the outage delayed the first merge, and the leader was killed some 7 s after it ended. The next worker was first seen over 20 s after the kill of the one before. The proof
+took 67 s, against 17 s in the run before, and ended just after the last day. We did not find out whether reading several backups at once had a part in that.

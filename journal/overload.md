@@ -126,3 +126,31 @@ work before the client saw it. So the flood looked like a batch, and the refusal
 | **The gateway tells its client when it turns a large command away** | Chosen. Those that have waited 250 ms without a leader taking them are refused too. Nothing changes until the gateway refuses anyway |
 
 With a heap so large that the gateway refuses nothing, a refusal can still follow a success of 2 s plus its time in the leader.
+
+## A client's own transactions
+
+The fault test's flood [made a Java client's writes time out](bugs/writes-behind-a-clients-transactions-time-out.md) behind its own transactions.
+
+| Option | Verdict |
+|---|---|
+| Send transactions of one key without waiting | No one range sees all that they must follow. It needs a new protocol. Reasoned |
+| A window's rule: refuse after 2 s behind | Two ranges that fail over one after the other would look like overload, and so would a cold client 3 s behind. Reasoned |
+| Call the timeout `OVERLOADED` | The backlog would still outlast its cause, and writes sent at the last moment would still be `UNKNOWN`. Reasoned |
+| Refuse after 2 s, if at the best of its last three paces the backlog takes over 5 s | Not enough alone. Writes from before the third slow answer still waited 18.5 s |
+| **That, and a late refusal for those, from 10 s on** | Chosen. It is an exception to "early or never", for writes that were never sent |
+
+In `OverloadTest`, at twice the pace that can be served for a minute, 633 writes succeeded before, and over 1,080 of a possible 1,200 now.
+
+These are all our runs of `python3 -m faults local --seconds 70 --faults overload`, on six cores:
+
+| Build | Range loops | Cores | The Java client's slowest write | Result |
+|---|--:|---|--:|---|
+| f770d060 | 3 | Shared, at a load of 90 to 310 | 20.3 s | **Failed,** with 385 `UNKNOWN` and `UNAVAILABLE`. It was stopped before its verdict |
+| f770d060 | 3 | Its own | 17.2 s | Passed, since the flood ended before the timeout |
+| f770d060 | 1 | Its own | 18.9 s | The same |
+| Early refusals | 3 | Its own | 18.5 s | Passed. In most of the flood, writes were refused after 2.1 s |
+| Early and late | 3 | Shared, at a load of 65 to 125 | 18.3 s | Passed, though Redis clients' median write reached 8 s |
+
+Release 0.6.0 was not run, since it has no transactions. Where one transaction alone takes over about 5 s, a timeout is still possible.
+
+**A gap in the test.** In all five runs the flood's six Java clients sent nothing: their JVM had not started by the time the Redis flood ended. The checker does not notice that.
