@@ -123,3 +123,7 @@ A later run failed eight checks, because the run itself dropped the expiring key
 
 In the last, the outage delayed the first merge, and the leader was killed some 7 s after it ended. The next worker was first seen over 20 s after the kill of the one before. The proof
 took 67 s, against 17 s in the run before, and ended just after the last day. We did not find out whether reading several backups at once had a part in that.
+
+To tell a leak from a late pruning, the same build then ran with `--merge --continuous --days 5`, and without `--every-backup`. **It failed too,** on disk use alone: 46, 86, 89, 92 and 157 MB.
+Its ten restores were exact, and four of five merges outlived their worker. The last day's pruning came about 10 s after the day was measured. In both late days the metadata
+leader had been killed during a proof, and the next worker took over 20 s to appear.
