@@ -96,10 +96,7 @@ plan. It now ends both waits first.
 
 ## Open
 
-Two seeds failed on a build from just before the landing. The numbers may not replay on later code.
+Two seeds failed on a build from just before the landing, and both causes are fixed: [2842](bugs/candidate-that-forgot-node-lost-is-never-elected.md)
+and [2058](bugs/waiting-writes-keep-out-the-outcome-that-they-wait-for.md). [The planted bugs](planted-bugs.md#repairs-and-transactions) show what seeds still miss.
 
-- Seed 2842: a range kept two of its three voters, and both lost power, 12 s apart. It elected no leader in 170 s, though neither still awaited a node, and the
-  repair waited for it all that time. The cause is unknown.
-- Seed 2058: after the lost nodes had returned, one scan took 2.2 s, and so outlived a retention of 2 s. Why it was slow is unknown.
-
-The drill with seven nodes and 5 GB has no result yet, and the planted bugs have not been run.
+The drill with seven nodes and 5 GB has no result yet.
