@@ -1,6 +1,7 @@
 """The main job on data far larger than memory: payments traffic beside a full backup, in each state of a store."""
 
 import argparse
+import itertools
 import json
 import math
 import statistics
@@ -19,6 +20,7 @@ Figures = dict[str, Any]
 STATES = ("loaded", "rebuilt", "aged", "restored")
 STEPS = ("prepare", "measure", "finish")
 KEY_CHOICES = {"skewed": ["--skew", 0.9], "uniform": ["--distribution", "uniform"]}
+MIXES = ("payments", "ledger")
 CONNECTIONS = 170
 THREADS = 4
 ONE_KEY_RECORDED_IN = 64
@@ -67,8 +69,8 @@ class RealSize:
         """The generators on other machines keep to the same timetable, so nothing has to pass between them."""
         rows = []
         start = self.options.start_at or time.time()
-        for choice in self.options.key_choices:
-            rows.append({"state": state, "keys": choice, **self.measure(choice, start)})
+        for mix, choice in itertools.product(self.options.mixes, self.options.key_choices):
+            rows.append({"state": state, "mix": mix, "keys": choice, **self.measure(mix, choice, start)})
             note(json.dumps(rows[-1]))
             start += WARM_UP_SECONDS + self.quiet_seconds + self.options.seconds + GAP_SECONDS
         return rows
@@ -138,10 +140,10 @@ class RealSize:
         arguments += ["--record", self.notes / f"record-{time.time_ns()}", "--sample", ONE_KEY_RECORDED_IN]
         return self.generator.started("workload", "run", *arguments, *self.data)
 
-    def measure(self, choice: str, start: float) -> Figures:
+    def measure(self, mix: str, choice: str, start: float) -> Figures:
         """One run of traffic, in which a full backup starts after the first third. The backup is then cancelled."""
         part, parts = map(int, self.options.part.split("/"))
-        shape = ["--payments", *KEY_CHOICES[choice], "--rate", self.options.rate // parts]
+        shape = [f"--{mix}", *KEY_CHOICES[choice], "--rate", self.options.rate // parts]
         shape += ["--connections", math.ceil(CONNECTIONS / parts), "--threads", math.ceil(THREADS / parts)]
         backup_start = start + WARM_UP_SECONDS + WINDOW_SECONDS + self.quiet_seconds
         sleep_until(start)
@@ -199,13 +201,13 @@ def latencies(windows: list[Figures]) -> Figures:
 def table(rows: list[Figures]) -> str:
     lines = [
         "                   worst-window p99, ms: no backup     with backup   longest    backup",
-        "state     keys                       write    read   write    read     stall  MB/s/node  not served",
+        "state     mix       keys             write    read   write    read     stall  MB/s/node  not served",
     ]
     for row in rows:
         quiet, busy = row["without_backup"], row["with_backup"]
         tails = [part[f"worst_window_{kind}_p99_ms"] for part in (quiet, busy) for kind in ("write", "read")]
         lines.append(
-            f"{row['state']:10}{row['keys']:24}{''.join(f' {tail:7.1f}' for tail in tails)}"
+            f"{row['state']:10}{row['mix']:10}{row['keys']:14}{''.join(f' {tail:7.1f}' for tail in tails)}"
             f"{busy['longest_stall_ms']:10.0f}{row['backup_mb_per_second_per_node']:11.1f}"
             f"{row['errors'] + row['unsent']:10,}"
         )
