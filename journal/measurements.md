@@ -321,3 +321,66 @@ this says nothing of any of them by itself. No run had an error.
 | Seconds that the cores waited for the host | 17, 13, 4 | 9, 1, 3 |
 
 The median peak has not fallen, but it is no gain either: it lies inside 0.6.0's range, whose best run is 14% above any of the new ones, and whose runs had a busier host.
+
+## Real size on separate machines, as published for 0.5.0
+
+[`bench/backup-under-load --real-size`](../docs/workload.md#at-real-size): three nodes, each with 21.6 GB of keys and values and 2 GiB for
+all of its memory, the page cache included. They serve 57,600 operations a second of the payments mix, which is Larkspur Pay's
+load for each node, while a full backup runs at 33 to 38 MB/s a node. Times are in ms, and a cell has one run on each of two clusters.
+No request failed, and no answer was wrong.
+
+| State | Keys | Write p99 with the backup | The same, without the first generator | Read p99 with the backup | Write p99 alone |
+|---|---|--:|--:|--:|--:|
+| Loaded | Skew 0.9 | 148, 178 | 47, 93 | 140, 157 | 43, 46 |
+| Loaded | Uniform | 172, 195 | 45, 72 | 162, 168 | 38, 87 |
+| Rebuilt | Skew 0.9 | 131, 313 | 42, 55 | 116, 276 | 37, 142 |
+| Rebuilt | Uniform | 127, 268 | 101, 42 | 121, 228 | 39, 95 |
+| Aged | Skew 0.9 | 119, 248 | 56, 56 | 101, 228 | 48, 102 |
+| Aged | Uniform | 77, 136 | 61, 50 | 60, 100 | 57, 138 |
+| Restored | Skew 0.9 | 43, 156 | 43, 52 | 26, 126 | 36, 123 |
+| Restored | Uniform | 138, 136 | 138, 51 | 106, 119 | 158, 118 |
+
+**The promise of 50 ms is missed on these machines.** Version 0.3.0 does not carry this load there at all: about three quarters of
+the requests went unserved, and write p99 was 72 s at a skew of 0.9.
+
+- **The machines** are virtual: 6 cores for each node, three for generators and one for S3, with `--seconds 40 --age-seconds 90`. Their
+  network is a tunnel that takes about a core of each. A program that only sends the same packets and makes the same fsyncs had a write
+  p99 of 11 to 23 ms there before the runs, and 13 to 73 ms after them. A node's process used 2.1 to 3.1 cores.
+- **A figure is the worst of three generators.** The first one's machine also runs the backup's commands, which in the first three states
+  [disturbed its timings](real-size.md#the-runs-of-050). The other two send the same traffic to the same nodes.
+- The backup runs through the measurement and is then cancelled. A separate, complete one is restored and checked.
+
+## Recovery, as published for 0.4.0 and 0.5.0
+
+[`bench/drill`](../docs/disaster-recovery.md#the-drill), one run of version 0.4.0: twelve separate machines with 5 GB and Larkspur's load for each node, continuous
+backup to S3, and a standby of twelve more. The source lost its power during a full backup. The standby and a third cluster both
+matched the clients' record.
+
+| | |
+|---|--:|
+| Writes lost | 3.0 s |
+| The standby's lag: median, worst | 4.9 s, 11 s |
+| From `job promote` until it served | 1.3 s |
+| From `init --restore` until a third cluster served | 64 s |
+| Write p99 before the disaster | 189 ms |
+| Write p99 on the standby, from 20 s after the whole load moved there | 3.3 s for ten seconds, with 0.07% of requests refused; then 73 to 283 ms |
+
+Restoring the real-size benchmark's 21.9 GB into three separate machines took version 0.5.0 92 and 101 s, and rebuilding a node 120 and 132 s.
+
+## Restores, as published before the release of 0.7.0
+
+`bench/restores --memory-limit 6G --cores 0-7/8-15/16-23`, on a quiet machine: 5 GB of keys and values, and three nodes that share a disk.
+That disk alone allows 2,100 MB/s. The figures are of all three nodes together, and every run is listed.
+
+| | MB/s | CPU-seconds a GB | Of which Java's compilers |
+|---|--:|--:|--:|
+| From a folder, into new nodes | 1,028 and 1,087 | 8.7 and 7.5 | 3.1 and 2.5 |
+| Those nodes' second restore, under another prefix | 714 | 5.1 | 1.0 |
+| With 24 incrementals, encrypted, from a bucket that takes 30 ms a request | 502 | 13.8 | 5.3 |
+| Rebuilding one node after a restore | 602 | 4.5 | 1.2 |
+
+Beside 57,600 payments operations a second, nodes of four cores restored 47 MB/s each. The worst five seconds had a write p99 of 13 ms, against 4 before.
+
+A long chain loads in more streams with a larger heap. For 24 incrementals, a node has three with 4 GiB, and all twelve with 20 GiB.
+
+`get --from` reads one key from 95 backups in such a bucket in 1.8 to 2.2 s, on a busy machine. The [journal](restore-speed.md#where-they-went) says where a restore's time goes.

@@ -99,4 +99,4 @@ plan. It now ends both waits first.
 Two seeds failed on a build from just before the landing, and both causes are fixed: [2842](bugs/candidate-that-forgot-node-lost-is-never-elected.md)
 and [2058](bugs/waiting-writes-keep-out-the-outcome-that-they-wait-for.md). [The planted bugs](planted-bugs.md#repairs-and-transactions) show what seeds still miss.
 
-The drill with seven nodes and 5 GB has no result yet.
+The drill with seven nodes and 5 GB is among [the figures of the release](release-figures.md#recovery).

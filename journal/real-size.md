@@ -66,7 +66,7 @@ first reported 17,609 wrong keys, because its `--notes` still held six records o
 
 ## The runs of 0.5.0
 
-[The table](../docs/performance.md#the-main-job-at-real-size) is of 897a62b8, on two clusters at the same time. Unlike last time, the
+[The table](measurements.md#real-size-on-separate-machines-as-published-for-050) is of 897a62b8, on two clusters at the same time. Unlike last time, the
 servers were not picked for losing little to their hosts. A 60-node run shared those hosts throughout. Three changes lie between the versions:
 
 | Change | Seen on one cluster, with uniform keys |
