@@ -75,6 +75,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Schedules and continuous backup
 
+- [Folded rounds piled up behind a worker](folded-rounds-pile-up-behind-a-worker.md)
 - [A backup tried during an unmount broke the waiting schedule](backup-tried-while-unmounted-breaks-the-schedule.md)
 - [A continuous backup went on over a damaged manifest](continuous-backup-goes-on-over-a-damaged-manifest.md)
 - [A cron range that wrapped ran only on its first value](cron-range-over-the-years-end-runs-only-once.md)
@@ -128,11 +129,14 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Certificates and permissions
 
+- [Two errors showed a named user keys outside its rights](errors-show-a-named-user-other-keys.md)
+- [A line that was cut short spoiled the next event of the audit log](cut-line-spoils-the-next-audit-event.md)
 - [An expired certificate opened new connections](expired-certificate-connects-by-resuming-a-session.md)
 - [With two authorities, `cert create` made pairs that nodes refused](renewal-with-two-authorities-makes-dead-certificates.md)
 
 ## The Redis protocol
 
+- [The metrics missed most errors that Redis clients got](metrics-miss-the-errors-of-redis-clients.md)
 - **Open:** [A node that had been frozen refused new Redis writes](thawed-node-refuses-new-redis-writes.md)
 - [A closed connection's write landed when its frozen node came back](closed-connections-write-lands-after-a-freeze.md)
 - [A pipelined write can start long after its connection was closed](closed-connections-write-starts-late.md)
@@ -171,6 +175,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Retries, receipts and late writes
 
+- **Open:** [During an upgrade, a write that had to be refused took 20 s and ended as `UNKNOWN`](refused-write-ends-unknown-during-an-upgrade.md)
 - **Open:** [A write that returned over 16 KiB got UNKNOWN in a failover](failover-gives-unknown-for-writes-that-return-values.md)
 - [An abandoned put wrote the caller's next value](abandoned-put-writes-the-next-value.md)
 - [The first write to a restarted node could not ride out a failover](first-write-to-a-restarted-node-expires-at-once.md)
@@ -289,6 +294,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Memory, connections and overload
 
+- [Writes behind a client's own transactions timed out in an overload](writes-behind-a-clients-transactions-time-out.md)
+- **Open:** [A flood of huge `MSET`s stalls small writes](large-msets-stall-small-writes.md)
 - **Open:** [Expiring large values across ranges killed every node](expiring-large-values-across-ranges-kills-every-node.md) (only a refusal is left)
 - [The largest reply was refused for its own size](largest-reply-is-refused-for-its-own-size.md)
 - **Open:** [After a kill of all nodes, errors went on when they served again](errors-go-on-after-all-nodes-are-back.md)
@@ -304,6 +311,9 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- [The command line of 0.6.0 could not list jobs after an import or a merge](old-command-line-cannot-list-jobs.md)
+- [A repair brought back the rows of a cancelled restore](repair-brings-back-a-cancelled-restore.md)
+- [A change feed went on over the writes that a repair had lost](feed-goes-on-over-lost-writes.md)
 - [A CSV file with U+FFFF was refused as not UTF-8](csv-with-a-noncharacter-is-refused.md)
 - [A node that woke made a healthy peer give its leases away](waking-node-passes-for-a-cut-link.md)
 - [Damage under a lost reply stopped the node](damage-under-a-lost-reply-stops-the-node.md)
