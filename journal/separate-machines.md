@@ -13,8 +13,8 @@ One machine of 32 cores leaves three open. They were written here before any mac
 ## The machines
 
 Nodes had virtual machines of six cores. Generators and SeaweedFS had three. Their network is a tunnel that takes over a core of each, and they lost 0.2 to 0.6 cores
-each to their hosts, single ones up to 2. The first 33 machines cost 104 core-hours. Version 0.7.0 is f770d060 there, which is before
-[the work on its CPU](#what-came-of-it). The floor is a program that sends the same packets and makes the same fsyncs, and does nothing else. Times are write p99s of five-second windows, in ms.
+each to their hosts, single ones up to 2. The first 33 machines cost 104 core-hours. Version 0.7.0 is f770d060 there, which is before its compiler was again allowed to inline by default.
+The floor is a program that sends the same packets and makes the same fsyncs, and does nothing else. Times are write p99s of five-second windows, in ms.
 
 No request failed in any run, and no answer was wrong.
 
@@ -79,3 +79,7 @@ Version 0.6.0 loaded the data and ran three times. Its nodes were then upgraded 
 
 The backup does not show: in six runs of seven, the worst window came before it. The versions do not differ either, except that a node took 1.97 cores against 1.86.
 The restore took 53 s, and matched the source's 78.5 million keys by fingerprint, and the clients' record of 73,769.
+
+## Sixty nodes
+
+Version 0.6.0 did not stall on twelve machines, so the first question needs the sixty on which 0.5.0 did. They run 0.7.0 once.
