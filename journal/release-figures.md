@@ -1,11 +1,11 @@
 # The figures of release 0.7.0
 
-Version 0.7.0 restores and rebuilds faster than 0.6.0, and repairs lost ranges within its target. **It serves no faster, and on crowded nodes it is slower.**
+Version 0.7.0 restores and rebuilds faster than 0.6.0, and repairs lost ranges within its target. **It serves no faster in memory, and on cold data it is slower.**
 Most speed targets are missed.
 
 Each section ran on a fresh virtual machine with 32 AMD EPYC cores that ran nothing else, on a host with other tenants. So only figures within a section compare.
-Versions ran in turn, the older first, and lists are in the order of the runs. Before the runs in memory and on crowded nodes, 48 GiB of memory was touched, so that the first run would not pay for that.
-[The manual](../docs/performance.md) has the commands. Fixes landed after each commit that is named here.
+Versions ran in turn, the older first except at real size, and lists are in the order of the runs. Before the runs in memory, at real size and on crowded nodes, 48 GiB of memory was touched, so that the first run would not pay for that.
+[The manual](../docs/performance.md) has the commands. Fixes went on landing between the commits that are named here, of which 1c7f1b6d is the newest.
 
 ## Targets
 
@@ -16,6 +16,7 @@ Versions ran in turn, the older first, and lists are in the order of the runs. B
 | The same from a slow bucket, encrypted, with 24 incrementals | Within 20% | 51% slower | Missed |
 | Rebuild, CPU-seconds a GB | 2 | 4.2 | Missed |
 | Repair of seven nodes with 5 GB and two destroyed: every key serves | 30 s | 28.8 s | **Met**, in all three runs |
+| Write p99 beside a full at real size, with uniform keys | 5 ms | 27.8 ms, in one run | Missed |
 | Write p99 beside a full, with a quarter of each core stolen | 1.5 times the floor | 3.5 times, on three cores | Missed |
 | CPU for an operation | 45 µs | 98 µs | Missed |
 | Write p99 beside large values | 10 ms | 73 ms | Missed |
@@ -23,6 +24,27 @@ Versions ran in turn, the older first, and lists are in the order of the runs. B
 | Transfers a second between uniform accounts | 100,000 | 65,100 | Missed |
 | The same with one fee account | 80,000 | 41,100 | Missed |
 | Transfers against the best of etcd, Ignite and PostgreSQL | Twice | 4.7 times, and 40 with a fee account | **Met**, against one run of each |
+
+## Real size
+
+A load takes six minutes, and there was time for only one run of each version, both under the newer script. The new version ran first, then the floor, then 0.6.0, and last the ledger mix.
+Every operation was served, and no answer was wrong. The backups were cancelled after the measurement, so these runs check no restore.
+
+| Times in ms | 0.6.0 | 1c7f1b6d | The same with the ledger mix, on 14 million keys |
+|---|--:|--:|--:|
+| Loading, s | 329 | 351 | 66 |
+| Alone: median write | 3.9 | 5.7 | 4.6 |
+| Write p99 of the median window, and of the worst | 8.2, 9.2 | 15.5, 20.4 | 17.0, 17.3 |
+| Worst read p99 | 4.2 | 9.0 | 3.6 |
+| Longest stall | 28 | 72 | 40 |
+| With the backup: median write | 4.2 | 6.1 | 4.9 |
+| Write p99 of the median window, and of the worst | 8.0, **10.2** | 13.5, **27.8** | 21.6, 25.9 |
+| Worst read p99 | 3.8 | 12.4 | 6.7 |
+| Longest stall | 35 | 83 | 69 |
+| Backup, MB/s a node | 42.8 | 42.3 | 36.9 |
+
+The floor's two windows had 1.7 and 1.4 ms (`bench/crowded --rows floor`, on the same cores). One pair cannot give the size of the loss. But the medians moved too, with a backup or without,
+and the crowded nodes below point the same way. These runs did not trace the cause.
 
 ## In memory
 
@@ -111,4 +133,4 @@ Each figure is of only five seconds, with no backup. No run had an error, and ev
 ## Not measured for the release
 
 Time ran out before `bench/operations`, `bench/merged-fulls`, `bench/bulk-costs`, `bench/scale-up`, `bench/failures-at-peak`, transfers beside a backup,
-the main number with the ledger mix, and the rows of `bench/compare` other than transfers.
+the ledger mix and the other states at real size, and the rows of `bench/compare` other than transfers.
