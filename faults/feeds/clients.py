@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import functools
 import itertools
 import json
 import random
@@ -80,10 +81,13 @@ class Clients:
             self._cli("range", "split", *list(rows)[1300::1500])
         self._importing, start, earlier = prefix, time.monotonic(), self._import_jobs()
         command = [self._cli.program, "import", file, *self._cli.cluster_options()]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+        note_end = functools.partial(self._record.add, "import", prefix=prefix, how=how, rows=rows, start=start)
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
             while not (new := self._import_jobs() - earlier):
                 if process.poll():
-                    raise Failed(f"the import of {prefix} started no job")
+                    if "no node serves" not in (error := process.communicate()[1]):
+                        raise Failed(f"the import of {prefix} started no job: {error}")
+                    return note_end(state="refused", end=time.monotonic())
             [job] = new
             if how != "plain":
                 time.sleep(random.uniform(0, 3))
@@ -95,8 +99,7 @@ class Clients:
             with contextlib.suppress(Failed):  # The job may have had all its rows, and ended meanwhile.
                 self._cli("import", file, timeout=PATIENCE_SECONDS)
         done = await_job(self._cli, job, good_ends=("complete", how))
-        self._record.add("import", prefix=prefix, how=how, state=done["state"], rows=rows, start=start,
-                         end=time.monotonic())
+        note_end(state=done["state"], end=time.monotonic())
 
     def watch_import(self) -> None:
         span = (self._importing, self._importing + "~")

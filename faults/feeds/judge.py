@@ -7,6 +7,7 @@ import itertools
 from collections.abc import Iterable
 
 from faults.checker.findings import Findings
+from faults.checker.periods import overlaps
 from faults.feeds.clients import WRITTEN
 
 Events = dict[str, list[dict]]
@@ -118,7 +119,10 @@ def _check_snapshots(events: Events, history: dict, findings: Findings) -> None:
 
 
 def _check_imports(events: Events, imported: list[Version], findings: Findings) -> None:
+    outages = [fault for fault in events["fault"] if not fault["tolerated"]]
     for job in events["import"]:
+        findings.expect(Promise.HEALS, job["state"] != "refused" or overlaps(job["start"], job["end"], outages),
+                        lambda: f"{job['prefix']} was refused, with no outage")
         prefix, rows = job["prefix"], sorted(job["rows"].items()) if job["state"] == "complete" else []
         given = sorted((version.key, version.value) for version in imported if version.key.startswith(prefix))
         findings.expect(Promise.IMPORT, given == rows, lambda: f"{prefix} is {job['state']}, with {len(given)} rows")
