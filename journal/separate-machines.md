@@ -82,4 +82,26 @@ The restore took 53 s, and matched the source's 78.5 million keys by fingerprint
 
 ## Sixty nodes
 
-Version 0.6.0 did not stall on twelve machines, so the first question needs the sixty on which 0.5.0 did. They run 0.7.0 once.
+Version 0.6.0 did not stall on twelve machines, so the first question needs the sixty on which 0.5.0 did. They ran 0.7.0 (a24ccdaf) once, with 50 generators and 14 SeaweedFS machines.
+They held 101 GB in 14,000 ranges, and were offered 1,152,000 operations a second. None of 147.6 million requests failed, and no answer was wrong.
+
+The run cost 187 core-hours. About 69 of them were wasted: the machines stood idle for seven minutes before the load, while we were interrupted. That also cut the plan to
+about 10 s of warm-up, 15 s without a backup, and one frozen zone instead of two.
+
+| | Windows | Write p99: median window, worst | Read p99: median, worst | Slowest request | A node's cores | Cores lost: mean, most |
+|---|--:|--:|--:|--:|--:|--:|
+| The floor | 4 | 180, 189 | 133, 149 | | | |
+| Warm-up | 3 | 346, 2,736 | 289, 2,654 | 4.2 s | | |
+| No backup | 4 | 264, 295 | 183, 212 | 1.2 s | 1.88 | 0.91, 3.9 |
+| Beside a full | 12 | 237, 299 | 160, 179 | 1.6 s | 2.15 | 0.69, 3.7 |
+| A zone frozen for 10 s | 2 | 1,466, then 356 | 1,286, then 213 | 3.8 s | | |
+| After its return | 5 | 299, 428 | 153, 261 | 1.7 s | | |
+| The partial window in which the generators stopped | 1 | 1,393 | 1,081 | 2.1 s | | |
+| The floor | 4 | 299, 299 | 224, 240 | | | |
+
+- **The frozen zone missed the promise of 2 s, with 3.8 s.** Version 0.5.0 stalled for 15 s and refused 117,000 requests, and this run refused none.
+  But that run had twice the data, and each is one sample. Here the frozen zone did not hold the metadata leader.
+- **Write p99 missed the promise of 50 ms in every window.** So did the floor, so these machines cannot show whether it holds. The backup does not show in the tail.
+- The full took 55 s, at 30.7 MB/s a node under a limit of 40 MiB/s. The sizing for 40 TB assumes 34. This backup was not restored.
+- **The longest stall, 4.2 s, came with no fault**, in the first seconds of traffic. Twelve nodes had one early too, and we have not found the cause.
+- Nodes warned 25 times that they were short of CPU and gave their leases away. Just before the freeze, the median node held 281 leases, against an even share of 233, and at least one had none.
