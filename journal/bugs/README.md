@@ -75,6 +75,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Schedules and continuous backup
 
+- [After a slow comparison, `status` named no wrong key](slow-comparison-names-no-key.md)
 - [Folded rounds piled up behind a worker](folded-rounds-pile-up-behind-a-worker.md)
 - [A backup tried during an unmount broke the waiting schedule](backup-tried-while-unmounted-breaks-the-schedule.md)
 - [A continuous backup went on over a damaged manifest](continuous-backup-goes-on-over-a-damaged-manifest.md)
@@ -242,6 +243,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Damaged and full disks
 
+- [A page in memory hid the damage at which a replica had stopped](page-in-memory-hides-damage.md)
 - **Open:** [Damage in the log cost the whole node at once](damaged-logs-cost-whole-nodes.md)
 - **Open:** [One write of a damaged key stops a range of one replica](one-write-stops-a-lone-range.md)
 - **Open:** [A split beside a stalled replica left its right half without a majority](split-beside-a-stalled-replica.md)
