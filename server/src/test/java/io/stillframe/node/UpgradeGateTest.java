@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.ScheduleCalls;
@@ -88,6 +89,38 @@ class UpgradeGateTest {
 
         assertThatThrownBy(() -> cluster.call(new ReadChanges(Span.ALL, 1, null, 1, false)))
                 .hasMessageContaining("finish the upgrade first");
+    }
+
+    @Test
+    void aNodeThatMissedTheEndOfTheUpgradeDoesNotTellAFeedToFinishIt() {
+        found(Release.PREVIOUS);
+        cluster.awaitServing();
+        cluster.runFor(Duration.ofSeconds(5));
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        Cluster first = cluster.result(cluster.nodes.get(0).node.cluster());
+        Cluster second = cluster.result(cluster.nodes.get(1).node.cluster());
+        cluster.simulator.await("the gate", Duration.ofMinutes(1), () -> first.isUpgraded() || second.isUpgraded());
+        TestNode absent = cluster.nodes.get(first.isUpgraded() ? 1 : 0);
+        absent.kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        List<TestNode> peers = cluster.nodes.stream().filter(TestNode::isUp).toList();
+        assertThat(peers).hasSize(2).allMatch(this::isUpgraded);
+
+        peers.forEach(peer -> cluster.simulator.network().block(peer.machine, absent.machine));
+        absent.start();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        KnownIssue.expectedToFail(
+                "the change feed needs every node to run this release",
+                () -> assertThatThrownBy(() ->
+                                cluster.result(cluster.send(absent, new ReadChanges(Span.ALL, 1, null, 1, false))))
+                        .hasMessageNotContaining("finish the upgrade first"));
+
+        cluster.simulator.network().heal();
+        cluster.eventually("the node to hear of the upgrade", () -> isUpgraded(absent));
     }
 
     @Test
