@@ -143,6 +143,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [A node that is short of CPU](starved-nodes.md) | How it is found |
 | [Crowded machines](crowded-machines.md) | CPU and the tail, with cores stolen |
 | [The figures of release 0.7.0](release-figures.md) | Every run, and each target as met or missed |
+| [Where 0.7.0's extra CPU goes](cpu-of-0.7.0.md) | A regression that is only partly explained |
 | [Version 0.7.0 on separate machines](separate-machines.md) | Frozen zones, restores as nodes are added, and real size |
 
 ## Testing and tools
@@ -163,3 +164,4 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The simulator's reach](simulators-reach.md) | Taking it to where the bugs were |
 | [Checking the one order](checking-one-order.md) | Two checkers with no excuses |
 | The outside cases on 0.7.0: [backups](release-cases-backups.md), [nodes](release-cases-nodes.md) | Those that failed or missed their triggers, and what replaces them |
+| [The last check of 0.7.0](last-check-of-0.7.0.md) | Each promise against the clients' record |

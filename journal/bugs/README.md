@@ -348,3 +348,6 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
 - [Backups were built on an old manifest that had gone bad](backups-built-on-an-old-bad-manifest.md)
 - [One full disk cost an incremental its history](one-full-disk-costs-an-incremental-its-history.md)
+- [A feed is told to finish an upgrade that is finished](feed-is-refused-as-if-not-upgraded.md) (open)
+- [A repair does not name an import that it cuts, if its survivors missed all of it](repair-does-not-name-a-forgotten-import.md) (open)
+- [A repair waits for ever after a further loss](repair-stalls-after-a-further-loss.md) (open)
