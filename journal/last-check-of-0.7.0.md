@@ -149,3 +149,21 @@ a `resolved` that runs ahead, a write with two timestamps, a part of an import a
 | Named users | Rights to write, revocation on an open connection or during a fault, and the audit log |
 
 The fault test's page lists [what it never shows](../docs/fault-test.md#what-no-record-of-this-test-shows), with the tests that do.
+
+## The outside cases
+
+On a24ccdaf, 149 of 165 passed. Fourteen did not reach their triggers. `large-msets` failed, and so did the case of a throwing listener, which lacks `declare-successor`. Those for scale were not run again.
+
+A model that wrote none of [the](release-cases-backups.md) [replacements](release-cases-nodes.md) found these weaker than their scripts:
+
+| Case | What its project test lacks |
+|---|---|
+| The two with leftover plain files | They need a deletion by hand, and no contents are searched |
+| The two with a change of key amid a backup | The command itself, and a lost answer |
+| The throwing listener | A call of the blocking client inside it |
+| Lost answers of rounds | A round's lag |
+| The damage runbook | The renamed folders, and the marker |
+| A month of backups | The store's latency |
+| A restore whose source changes its key | `init --restore` |
+
+It also found that `RunningHashTest` now waits for a replica's mark before it asserts that the replica does not serve, which is slightly looser.

@@ -351,3 +351,5 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A feed is told to finish an upgrade that is finished](feed-is-refused-as-if-not-upgraded.md) (open)
 - [A repair does not name an import that it cuts, if its survivors missed all of it](repair-does-not-name-a-forgotten-import.md) (open)
 - [A repair waits for ever after a further loss](repair-stalls-after-a-further-loss.md) (open)
+- [A round that an operator deleted leaves a gap](deleted-round-leaves-a-gap.md) (open)
+- [A fresh `WATCH` fails after an outage](fresh-watch-fails-after-an-outage.md)
