@@ -119,9 +119,8 @@ class SimulationTest {
     }
 
     @Test
-    @KnownIssue
     void aScheduleLeavesNoGapWhereARoundWasDeleted() {
-        Scenario.COLLECTION.run(SEED_WITH_A_GAP);
+        KnownIssue.expectedToFail(" is within ", () -> Scenario.COLLECTION.run(SEED_WITH_A_GAP));
     }
 
     /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */
