@@ -17,3 +17,11 @@ Starting timelines and lockouts no longer waits for a gate, so a new cluster's f
 The other showed that spreading could leave a node short of leases, which was then fixed.
 
 `UpgradeGateTest` holds the gate shut with a node that reports the previous release. The refusal of 0.5.0 was tested with its hello's bytes.
+
+## A gate for each release
+
+The one gate asked for `Release.CURRENT`. Raising that number for 0.7.1 would have shut the gate again during the next upgrade, and so turned off transactions,
+expiry, feeds, imports and repairs in a cluster that was using them. Each gate now names its release: `hasReached(Release.V0_7_0)`.
+
+Deleting the gates of 0.7.0 and refusing 0.6.0 lost. A cluster may be half way from 0.6.0, with a node that is down, and no handshake can refuse a node that does not run.
+A repair also wrote `CURRENT` into the metadata group that it founded, which would have opened the new gate beside nodes of 0.7.0. It now writes what the cluster had reached.

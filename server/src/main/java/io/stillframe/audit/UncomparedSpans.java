@@ -2,6 +2,7 @@ package io.stillframe.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
@@ -60,7 +61,7 @@ final class UncomparedSpans {
             return new Left(List.of(), true);
         }
         Plan plan = plans.get(PLAN);
-        if (plan == null && cluster.isUpgraded()) {
+        if (plan == null && cluster.hasReached(Release.V0_7_0)) {
             left.fill(leader.changes())
                     .put(plans, PLAN, new Plan(now.getAsLong() + WAIT_NANOS))
                     .commit();

@@ -30,6 +30,7 @@ import io.stillframe.backup.work.WorkHost;
 import io.stillframe.backup.work.Worker;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory.Share;
+import io.stillframe.environment.Release;
 import io.stillframe.governor.Governor;
 import io.stillframe.governor.Urgency;
 import io.stillframe.meta.Cluster;
@@ -78,11 +79,11 @@ public final class BackupService implements AutoCloseable {
                 new CollectionThreads(
                         loop, () -> environment.newBackgroundWorkers("backup-transfer", TRANSFER_THREADS)),
                 destinations,
-                cluster::isUpgraded);
+                () -> cluster.hasReached(Release.V0_7_0));
         Archives coordinating = new Archives(
                 new CollectionThreads(loop, () -> environment.newWorkers("backup-coordinator", COORDINATOR_THREADS)),
                 destinations,
-                cluster::isUpgraded);
+                () -> cluster.hasReached(Release.V0_7_0));
         admission = new Admission(
                 loop,
                 environment.newBackgroundWorkers("export", PAGE_THREADS),
@@ -124,7 +125,7 @@ public final class BackupService implements AutoCloseable {
                 new Archives(
                         new CollectionThreads(loop, () -> environment.newWorkers("backup-look", 1)),
                         destinations,
-                        cluster::isUpgraded));
+                        () -> cluster.hasReached(Release.V0_7_0)));
         cluster.whenLeading(leader -> {
             Term term = new Term(cluster, leader, coordinating, sender, ranges::now, environment.newRandom());
             RepairDesk.lead(term, Scheduler.start(term));

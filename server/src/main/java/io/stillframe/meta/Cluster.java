@@ -1,6 +1,7 @@
 package io.stillframe.meta;
 
 import io.stillframe.access.AuditLog;
+import io.stillframe.environment.Release;
 import io.stillframe.environment.Tuning;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -33,10 +34,10 @@ public interface Cluster {
     Settings settings();
 
     /**
-     * Whether every node runs this release, so that its new messages and log entries may be used. Once true it stays
-     * so, also through restarts. Nodes learn it at slightly different times. Any thread may ask.
+     * Whether every node runs that {@link Release} or a later one, so that its new messages and log entries may be used.
+     * Once true it stays so, also through restarts. Nodes learn it at slightly different times. Any thread may ask.
      */
-    boolean isUpgraded();
+    boolean hasReached(int release);
 
     /** Calls the listener now, and after every change. */
     void watchSettings(Consumer<Settings> listener);

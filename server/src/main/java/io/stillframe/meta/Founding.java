@@ -1,5 +1,6 @@
 package io.stillframe.meta;
 
+import io.stillframe.environment.Release;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import java.util.List;

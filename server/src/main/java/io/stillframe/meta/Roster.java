@@ -67,9 +67,9 @@ public final class Roster {
         return settings;
     }
 
-    /** See {@link Cluster#isUpgraded}. */
-    public boolean isUpgraded() {
-        return release >= Release.CURRENT;
+    /** See {@link Cluster#hasReached}. */
+    public boolean hasReached(int wanted) {
+        return release >= wanted;
     }
 
     public @Nullable Member member(int node) {

@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -102,7 +103,7 @@ final class CpuShortage implements AutoCloseable {
         boolean mayBeShort = ranked(WINDOWS / 2 + 1, Pulse.Window::latePercent) >= limitPercent;
         isShort = ranked(WINDOWS / 2, Pulse.Window::latePercent) >= limitPercent;
         singledOut &= mayBeShort;
-        if (mayBeShort && !asking && agent.isUpgraded()) {
+        if (mayBeShort && !asking && agent.hasReached(Release.V0_7_0)) {
             asking = true;
             isSingledOut(ranked(isShort ? WINDOWS / 2 : WINDOWS / 2 + 1, Pulse.Window::meanDelayNanos), peers)
                     .thenAccept(found -> {

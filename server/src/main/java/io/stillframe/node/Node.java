@@ -4,6 +4,7 @@ import io.stillframe.access.Guard;
 import io.stillframe.access.NoteBackupDeletion;
 import io.stillframe.disk.FailedReadException;
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Release;
 import io.stillframe.gateway.OwnNode;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
@@ -129,7 +130,7 @@ public final class Node implements Self, OwnNode {
 
     @Override
     public boolean awaitsUpgrade() {
-        return hasNews && !services.resultNow().agent().isUpgraded();
+        return hasNews && !services.resultNow().agent().hasReached(Release.V0_7_0);
     }
 
     /** The least time that a write takes here, or {@link Long#MAX_VALUE} while the node does not know cluster time. */

@@ -2,7 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.environment.Environment;
-import io.stillframe.meta.Release;
+import io.stillframe.environment.Release;
 import java.util.List;
 import java.util.function.Function;
 

@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
@@ -129,7 +130,7 @@ final class Readiness {
         if (links.isTooOld(peer)) {
             return CompletableFuture.completedFuture(List.of("node " + peer + " to be upgraded to 0.6.0 or later"));
         }
-        if (!agent.isUpgraded()) {
+        if (!agent.hasReached(Release.V0_7_0)) {
             // Release 0.6.0 does not know the question, so only its heartbeats can tell anything.
             return CompletableFuture.completedFuture(silent ? awaitAnswerFrom(peer) : List.of());
         }

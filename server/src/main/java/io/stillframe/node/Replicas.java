@@ -105,7 +105,7 @@ record Replicas(
                 peers,
                 courier,
                 diskAge != DiskAge.CURRENT,
-                roster::isUpgraded,
+                roster::hasReached,
                 listener));
         return new Replicas(
                 identity, roster, diskAge, store, threads, copyLoop, log, links, copyLinks, courier, ranges);

@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
@@ -115,7 +116,7 @@ final class SilentPeers {
     }
 
     private void askAboutTwin(int peer) {
-        if (agent.isUpgraded()) {
+        if (agent.hasReached(Release.V0_7_0)) {
             agent.call(peer, new AskSighting(agent.nodeId(), replicas.ranges().incarnation()), PROBE_TIMEOUT)
                     .thenAccept(replicas.ranges()::hear);
         }

@@ -2,6 +2,7 @@ package io.stillframe.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.environment.Release;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,7 @@ class RosterTest {
     private final Member first = member(1, "a:7400");
     private final Member second = member(2, "b:7400");
     private final Roster roster =
-            new Roster(new Founding("cluster", List.of(first, second), false, Release.PREVIOUS).firstView(), _ -> {});
+            new Roster(new Founding("cluster", List.of(first, second), false, Release.V0_6_0).firstView(), _ -> {});
 
     @Test
     void aNewDiskAtAMembersAddressHasReplacedItEvenOnceItHasIntroducedItself() {
@@ -39,13 +40,14 @@ class RosterTest {
     void anUpgradeIsSavedAndOutlastsNewsFromAnOlderLeader() {
         List<ClusterView> saved = new ArrayList<>();
         Roster saving = new Roster(view(0), saved::add);
-        assertThat(saving.isUpgraded()).isFalse();
+        assertThat(saving.hasReached(Release.CURRENT)).isFalse();
 
         saving.update(view(Release.CURRENT));
         saving.update(view(0));
 
-        assertThat(saving.isUpgraded()).isTrue();
-        assertThat(new Roster(saved.getLast(), _ -> {}).isUpgraded()).isTrue();
+        assertThat(saving.hasReached(Release.CURRENT)).isTrue();
+        assertThat(new Roster(saved.getLast(), _ -> {}).hasReached(Release.CURRENT))
+                .isTrue();
     }
 
     private static ClusterView view(int release) {

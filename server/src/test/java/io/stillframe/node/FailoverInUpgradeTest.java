@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stillframe.KnownIssue;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Step;
@@ -20,7 +20,7 @@ class FailoverInUpgradeTest {
     void aWriteThatNeedsTheUpgradeIsRefusedEvenIfItsLeaderFails() {
         TestCluster cluster = new TestCluster();
         List.of("", "", "").forEach(cluster::add);
-        cluster.nodes.getLast().release = Release.PREVIOUS;
+        cluster.nodes.getLast().release = Release.V0_6_0;
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());

@@ -3,9 +3,9 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Founding;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Json;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;

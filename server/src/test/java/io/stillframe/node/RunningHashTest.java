@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.audit.DifferingReplicas.TrustReplica;
 import io.stillframe.audit.DifferingReplicas.TrustUncompared;
 import io.stillframe.audit.Mismatches;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Step;
@@ -406,7 +406,7 @@ class RunningHashTest {
         cluster = new TestCluster();
         List.of("", "", "").forEach(cluster::add);
         TestNode last = cluster.nodes.getLast();
-        last.release = Release.PREVIOUS;
+        last.release = Release.V0_6_0;
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.send(cluster.nodes.getFirst(), new Admin.Init());

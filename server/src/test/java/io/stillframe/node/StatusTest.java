@@ -2,9 +2,9 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.List;
@@ -140,7 +140,7 @@ class StatusTest {
     private static TestCluster withOneOldNode() {
         TestCluster mixed = new TestCluster();
         IntStream.range(0, 3).forEach(_ -> mixed.add(""));
-        mixed.nodes.getLast().release = Release.PREVIOUS;
+        mixed.nodes.getLast().release = Release.V0_6_0;
         mixed.nodes.forEach(TestNode::start);
         mixed.call(new Admin.Init());
         mixed.awaitServing();

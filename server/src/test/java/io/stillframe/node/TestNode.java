@@ -1,7 +1,7 @@
 package io.stillframe.node;
 
 import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.meta.Release;
+import io.stillframe.environment.Release;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;

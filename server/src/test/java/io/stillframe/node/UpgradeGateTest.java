@@ -9,10 +9,10 @@ import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.environment.Release;
 import io.stillframe.gateway.SimGateway;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
-import io.stillframe.meta.Release;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Network;
@@ -52,7 +52,7 @@ class UpgradeGateTest {
 
     @Test
     void theGateOpensWithTheLastNode() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(cluster.nodes).noneMatch(this::isUpgraded);
 
@@ -66,8 +66,24 @@ class UpgradeGateTest {
     }
 
     @Test
+    void transactionsAndExpiryGoOnWhileANodeStillRunsTheReleaseThatBroughtThem() {
+        found(Release.V0_7_0);
+        cluster.awaitServing();
+        cluster.call(new Admin.SplitRanges(List.of(Key.of("b"))));
+        Write write = new Write(
+                List.of(), List.of(new Step.Increment(Key.of("a"), -1), new Step.Increment(Key.of("b"), 1)), false);
+
+        cluster.result(cluster.client().write(write));
+        cluster.result(cluster.client().put(Key.of("c"), "x".getBytes(UTF_8), Duration.ofHours(1)));
+
+        assertThat(cluster.nodes).noneMatch(this::isUpgraded);
+        assertThat(List.of(cluster.get("a"), cluster.get("b"), cluster.get("c")))
+                .containsExactly("-1", "1", "x");
+    }
+
+    @Test
     void noScheduleMergesWhileAnEarlierReleaseCouldLeadIt() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
 
         assertThatThrownBy(() -> cluster.call(new ScheduleCalls.CreateMergingSchedule(
                         new ScheduleCalls.CreateSchedule(1, "/backups", null, "@daily", "@hourly", 0))))
@@ -76,7 +92,7 @@ class UpgradeGateTest {
 
     @Test
     void noImportStartsWhileAnEarlierReleaseCouldLeadIt() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
 
         assertThatThrownBy(() -> cluster.call(new ImportCalls.StartImport(
                         1, Span.ofPrefix(Key.of("a")), new ImportedFile(1, 1, 1, 1, List.of()))))
@@ -85,7 +101,7 @@ class UpgradeGateTest {
 
     @Test
     void noFeedAsksAnEarlierReleaseForChanges() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
 
         assertThatThrownBy(() -> cluster.call(new ReadChanges(Span.ALL, 1, null, 1, false)))
                 .hasMessageContaining("finish the upgrade first");
@@ -93,7 +109,7 @@ class UpgradeGateTest {
 
     @Test
     void aNodeThatMissedTheEndOfTheUpgradeDoesNotTellAFeedToFinishIt() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.awaitServing();
         cluster.runFor(Duration.ofSeconds(5));
         TestNode last = cluster.nodes.getLast();
@@ -102,8 +118,11 @@ class UpgradeGateTest {
         last.start();
         Cluster first = cluster.result(cluster.nodes.get(0).node.cluster());
         Cluster second = cluster.result(cluster.nodes.get(1).node.cluster());
-        cluster.simulator.await("the gate", Duration.ofMinutes(1), () -> first.isUpgraded() || second.isUpgraded());
-        TestNode absent = cluster.nodes.get(first.isUpgraded() ? 1 : 0);
+        cluster.simulator.await(
+                "the gate",
+                Duration.ofMinutes(1),
+                () -> first.hasReached(Release.CURRENT) || second.hasReached(Release.CURRENT));
+        TestNode absent = cluster.nodes.get(first.hasReached(Release.CURRENT) ? 1 : 0);
         absent.kill();
         cluster.runFor(Duration.ofSeconds(10));
         List<TestNode> peers = cluster.nodes.stream().filter(TestNode::isUp).toList();
@@ -125,7 +144,7 @@ class UpgradeGateTest {
 
     @Test
     void noUserIsMadeWhileAnEarlierLeaderWouldForgetIt() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
 
         assertThatThrownBy(() -> cluster.call(new UserCalls.SetUser("ann", List.of(), List.of(), true)))
                 .hasMessageContaining("finish the upgrade first");
@@ -134,14 +153,14 @@ class UpgradeGateTest {
     /** Version 0.6.0 reads formats 1 and 2. */
     @Test
     void earlierReleasesRefuseADirectoryThatThisOneHasRunOn() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
 
         assertThat(formatOf(cluster.nodes.getFirst())).isEqualTo(3);
     }
 
     @Test
     void statusNamesADeadNodeThatHoldsBackTheRelease() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.nodes.getLast().kill();
         cluster.runFor(Duration.ofSeconds(20));
 
@@ -153,7 +172,7 @@ class UpgradeGateTest {
 
     @Test
     void statusNamesARunningNodeThatWasLeftOutOfTheUpgrade() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.runFor(Duration.ofSeconds(20));
 
         assertThat(cluster.status().warnings())
@@ -171,7 +190,7 @@ class UpgradeGateTest {
         found(Release.CURRENT);
         cluster.awaitServing();
         TestNode late = cluster.add("");
-        late.release = Release.PREVIOUS;
+        late.release = Release.V0_6_0;
         late.start();
         cluster.runFor(Duration.ofSeconds(20));
 
@@ -180,7 +199,7 @@ class UpgradeGateTest {
 
     @Test
     void neitherAWriteNorALoadGivesAKeyADeadlineUntilTheGateOpens() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.awaitServing();
         Version row = new Version(Key.of("a"), 0, new byte[1], Long.MAX_VALUE);
 
@@ -193,7 +212,7 @@ class UpgradeGateTest {
 
     @Test
     void aWriteAcrossGroupsIsRefusedUntilTheGateOpens() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.awaitServing();
         cluster.call(new Admin.SplitRanges(List.of(Key.of("b"))));
         Write write = new Write(
@@ -216,7 +235,7 @@ class UpgradeGateTest {
 
     @Test
     void aDeadlineIsRefusedUntilTheGateOpens() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.awaitServing();
         Write write = new Write(List.of(), List.of(new Step.Increment(Key.of("n"), 1)), false, Long.MAX_VALUE - 1);
 
@@ -241,7 +260,7 @@ class UpgradeGateTest {
 
     @Test
     void aRedisWriteThatNeedsTheUpgradeIsRefusedAtOnceEvenIfItsLeaderFails() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.awaitServing();
         TestNode gateway = cluster.nodes.getFirst();
         TestNode leader = cluster.nodes.get(1);
@@ -278,7 +297,7 @@ class UpgradeGateTest {
 
     @Test
     void aNodeWhosePeerRunsAReleaseBeforeVersion06IsNotReadyUntilThatIsUpgraded() {
-        found(Release.PREVIOUS);
+        found(Release.V0_6_0);
         cluster.awaitServing();
         TestNode first = cluster.nodes.getFirst();
         TestNode old = cluster.nodes.getLast();
@@ -326,7 +345,7 @@ class UpgradeGateTest {
     private boolean isUpgraded(TestNode node) {
         CompletableFuture<Cluster> seen = node.node.cluster();
         cluster.eventually("the node's services", seen::isDone);
-        return seen.join().isUpgraded();
+        return seen.join().hasReached(Release.CURRENT);
     }
 
     private static int formatOf(TestNode node) {

@@ -78,7 +78,7 @@ final class TestNode implements RangeListener {
                     peers,
                     new TestCourier(loop, carrier),
                     diskInDoubt,
-                    () -> true,
+                    _ -> true,
                     this));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);

@@ -57,7 +57,7 @@ final class ThreadedNode implements RangeListener, AutoCloseable {
                 peers,
                 new TestCourier(threads.loop(), _ -> new CompletableFuture<>()),
                 false,
-                () -> true,
+                _ -> true,
                 this));
     }
 

@@ -3,6 +3,7 @@ package io.stillframe.backup.feed;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.feed.ChangeReader.ReadStretches;
 import io.stillframe.environment.Knob;
+import io.stillframe.environment.Release;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
 import io.stillframe.meta.Cluster;
@@ -73,7 +74,7 @@ public final class ChangeFeed {
     }
 
     private FeedCursor startOf(ReadChanges call) {
-        if (!cluster.isUpgraded()) {
+        if (!cluster.hasReached(Release.V0_7_0)) {
             throw new StillframeException(
                     ErrorCode.ERR, "the change feed needs every node to run this release; finish the upgrade first");
         }

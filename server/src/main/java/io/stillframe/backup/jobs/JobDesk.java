@@ -12,6 +12,7 @@ import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Renaming;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -77,7 +78,7 @@ final class JobDesk {
                 call.requestId(),
                 call.incremental() ? JobKind.INCREMENTAL : JobKind.FULL,
                 Location.parse(call.uri(), call.keyFile())
-                        .knownToAll(term.cluster().isUpgraded())
+                        .knownToAll(term.cluster().hasReached(Release.V0_7_0))
                         .withTakeOver(call.takeOver())
                         .withPace(call.pace())
                         .withFingerprint(call.fingerprint()),
@@ -101,7 +102,7 @@ final class JobDesk {
     }
 
     private Order orderFor(JobCalls.StartRestore call, RestoreMode mode, @Nullable Renaming renaming) {
-        if ((renaming != null || mode == RestoreMode.DRY_RUN) && !term.cluster().isUpgraded()) {
+        if ((renaming != null || mode == RestoreMode.DRY_RUN) && !term.cluster().hasReached(Release.V0_7_0)) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "--into and --dry-run need every node to run this release. Finish the upgrade first");
@@ -119,7 +120,7 @@ final class JobDesk {
             throw new StillframeException(ErrorCode.TOOLARGE, "the prefix is longer than any key");
         }
         Location location = Location.parse(call.uri(), call.keyFile())
-                .knownToAll(term.cluster().isUpgraded())
+                .knownToAll(term.cluster().hasReached(Release.V0_7_0))
                 .withCluster(call.cluster());
         Span span = Span.ofPrefix(renaming == null ? call.prefix() : renaming.to());
         return new Order(

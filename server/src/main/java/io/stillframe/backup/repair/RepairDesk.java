@@ -9,6 +9,7 @@ import io.stillframe.backup.jobs.RefoundedJobs;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
 import io.stillframe.backup.work.Archives;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
@@ -87,7 +88,7 @@ public final class RepairDesk {
     }
 
     private CompletableFuture<RepairReport> advance(RepairRanges request) {
-        if (!cluster.isUpgraded()) {
+        if (!cluster.hasReached(Release.V0_7_0)) {
             return Futures.failed(ErrorCode.ERR, "`range repair` works once every node has run version 0.7.0");
         }
         if (request.lost().isEmpty() || (request.from() != null && request.withoutBackup())) {

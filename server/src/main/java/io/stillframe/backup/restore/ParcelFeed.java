@@ -6,6 +6,7 @@ import io.stillframe.archive.format.VersionSource;
 import io.stillframe.backup.restore.ParcelCalls.StoreParcel;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Totals;
+import io.stillframe.environment.Release;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -90,7 +91,7 @@ final class ParcelFeed implements Feed {
         boolean overdue = blocking.loop().nanoTime() - open.startNanos >= PARCEL_NANOS_MAX;
         return blocking.call(() -> pack(open.packing, room, bytes, overdue))
                 .thenCompose(movedBytes ->
-                        open.packing.hasDeadlines() && !courier.cluster().isUpgraded()
+                        open.packing.hasDeadlines() && !courier.cluster().hasReached(Release.V0_7_0)
                                 ? refuseDeadlines()
                                 : send(open, room, movedBytes));
     }

@@ -14,6 +14,7 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.Schedule.Series;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.Call;
@@ -56,7 +57,7 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<ScheduleInfo> createMerging(CreateSchedule call) {
-        if (!term.cluster().isUpgraded()) {
+        if (!term.cluster().hasReached(Release.V0_7_0)) {
             throw new StillframeException(ErrorCode.ERR, "--merge works once every node runs version 0.7.0");
         }
         if (call.incremental() == null && !call.continuous()) {
@@ -68,7 +69,7 @@ final class ScheduleDesk {
 
     private CompletableFuture<ScheduleInfo> create(CreateSchedule call, boolean merges) {
         Location location = Location.parse(call.uri(), call.keyFile())
-                .knownToAll(term.cluster().isUpgraded())
+                .knownToAll(term.cluster().hasReached(Release.V0_7_0))
                 .withPace(call.pace())
                 .withFingerprint(call.fingerprint());
         Series full = Series.starting(call.full(), term.time());

@@ -7,6 +7,7 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -119,7 +120,7 @@ public final class Crew {
 
     /** An earlier release knows no tasks, and its collections have no use for any. */
     List<Hand> hands() {
-        if (!knowsWorkers || !term.cluster().isUpgraded()) {
+        if (!knowsWorkers || !term.cluster().hasReached(Release.V0_7_0)) {
             return List.of();
         }
         boolean anyIsSure = workers.values().stream().anyMatch(worker -> worker.isLive() && worker.hasBeaten());

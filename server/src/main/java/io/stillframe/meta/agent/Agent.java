@@ -1,12 +1,12 @@
 package io.stillframe.meta.agent;
 
 import io.stillframe.access.AuditLog;
+import io.stillframe.environment.Release;
 import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
-import io.stillframe.meta.Release;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
@@ -102,7 +102,7 @@ public final class Agent implements Cluster, AutoCloseable {
 
     /** Starts a term as the metadata leader. */
     public void lead(MetaLease lease) {
-        if (!isUpgraded()) {
+        if (!hasReached(Release.V0_7_0)) {
             // A node of release 0.6.0 cannot say what has changed since an earlier term.
             survey = new RangeSurvey();
         }
@@ -245,8 +245,8 @@ public final class Agent implements Cluster, AutoCloseable {
     }
 
     @Override
-    public boolean isUpgraded() {
-        return roster.isUpgraded();
+    public boolean hasReached(int release) {
+        return roster.hasReached(release);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.Roster;
@@ -31,7 +32,7 @@ final class Briefings {
     }
 
     void tick() {
-        if (cluster.isUpgraded()) {
+        if (cluster.hasReached(Release.V0_7_0)) {
             List<Integer> ids = roster.metaVoters().stream()
                     .map(Member::id)
                     .filter(id -> !link.leadsTo(id))

@@ -93,8 +93,8 @@ final class JobCluster implements Cluster, JobHost, AutoCloseable {
     }
 
     @Override
-    public boolean isUpgraded() {
-        return agent.isUpgraded();
+    public boolean hasReached(int release) {
+        return agent.hasReached(release);
     }
 
     @Override

@@ -2,11 +2,11 @@ package io.stillframe.meta.agent;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Loss;
 import io.stillframe.meta.Member;
-import io.stillframe.meta.Release;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Internal;
@@ -64,7 +64,8 @@ final class LostNodes {
         // A node of 0.6.0 learns of its removal only from the answer to a report.
         config.server()
                 .bans()
-                .follow(node -> roster.isUpgraded() && (roster.isRemoved(node) || roster.isRemoved(cluster.nodeId())));
+                .follow(node -> roster.hasReached(Release.V0_7_0)
+                        && (roster.isRemoved(node) || roster.isRemoved(cluster.nodeId())));
         cluster.handle(AskOfLost.class, Role.NODE, this::testify);
         cluster.handle(Loss.SurveyLoss.class, Role.NODE, this::survey);
         if (roster.isRemoved(cluster.nodeId())) {
@@ -185,7 +186,10 @@ final class LostNodes {
                 .orElseThrow();
         return new Loss(
                 new ClusterView(
-                        settings, List.copyOf(members.values()), roster.view().metaVoters(), Release.CURRENT),
+                        settings,
+                        List.copyOf(members.values()),
+                        roster.view().metaVoters(),
+                        roster.view().release()),
                 lostIds,
                 answers.stream().map(Testimony::from).toList(),
                 answers.stream().anyMatch(Testimony::awaited),

@@ -1,9 +1,9 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.Member;
-import io.stillframe.meta.Release;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import java.util.List;
@@ -51,7 +51,7 @@ final class Upgrade {
                 .filter(id -> members.figures(id).release() < Release.CURRENT)
                 .toList();
         List<Integer> running = behind.stream()
-                .filter(id -> members.figures(id).release() == Release.PREVIOUS)
+                .filter(id -> members.figures(id).release() >= Release.V0_6_0)
                 .toList();
         if (!running.isEmpty()) {
             return List.of("the upgrade waits for nodes " + running
@@ -71,7 +71,7 @@ final class Upgrade {
     }
 
     void admit(Join request) {
-        if (request.release() < Math.max(Release.PREVIOUS, reached())) {
+        if (request.release() < Math.max(Release.V0_6_0, reached())) {
             throw new StillframeException(
                     ErrorCode.ERR, "the cluster runs a later version of Stillframe; upgrade this node before it joins");
         }

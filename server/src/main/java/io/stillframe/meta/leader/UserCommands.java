@@ -3,6 +3,7 @@ package io.stillframe.meta.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.access.User;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.Settings;
@@ -62,7 +63,7 @@ final class UserCommands {
 
     private CompletableFuture<UserChanged> set(SetUser call) {
         String name = new NamedUser(call.name()).name();
-        if (!cluster.isUpgraded()) {
+        if (!cluster.hasReached(Release.V0_7_0)) {
             throw refusal("named users need every node to run this release; finish the upgrade first");
         }
         if (User.REVOKED.equals(leader.settings().users().get(name))) {

@@ -1,5 +1,6 @@
 package io.stillframe.meta.time;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.ClockCalls;
 import io.stillframe.protocol.UnsettledPeriod;
@@ -38,7 +39,7 @@ final class TimeDoubt {
 
     /** Doubts a timestamp, and all since any earlier doubt that the leader has yet to hear of. */
     void raise(long timestamp) {
-        if (!cluster.isUpgraded()) {
+        if (!cluster.hasReached(Release.V0_7_0)) {
             return;
         }
         UnsettledPeriod before = seen;

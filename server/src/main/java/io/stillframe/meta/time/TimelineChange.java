@@ -1,5 +1,6 @@
 package io.stillframe.meta.time;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.time.TimeCalls.BindTimeline;
@@ -193,7 +194,7 @@ final class TimelineChange {
 
     /** Release 0.6.0 does not show that a single silent node has lost its leases, so it is given the time to need new ones. */
     private CompletableFuture<Void> outlastPromises(TimeSurvey bound) {
-        boolean unproven = bound.silent().size() == 1 && !cluster.isUpgraded();
+        boolean unproven = bound.silent().size() == 1 && !cluster.hasReached(Release.V0_7_0);
         return Futures.delay(cluster.loop(), unproven ? TimelinePort.LEASE_LENGTH : Duration.ZERO);
     }
 
@@ -214,7 +215,7 @@ final class TimelineChange {
     }
 
     private boolean restsOnCompany(TimeSurvey trial) {
-        return cluster.isUpgraded() && trial.canOutlastTheSilent();
+        return cluster.hasReached(Release.V0_7_0) && trial.canOutlastTheSilent();
     }
 
     /** Shows that the nodes which did not answer cannot take writes by themselves. Gives the newest answers. */

@@ -6,14 +6,14 @@ import io.stillframe.range.peer.Peers;
 import io.stillframe.range.txn.Courier;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * What {@code RangeHost.start} needs.
  *
  * @param threads with the loop on which the log was opened
  * @param diskInDoubt whether the disk may be older than the one that the node last ran on
- * @param isUpgraded whether every node runs this release; any thread may ask
+ * @param reachedReleases whether every node runs a release or a later one; any thread may ask
  */
 public record RangeHostConfig(
         int nodeId,
@@ -24,5 +24,10 @@ public record RangeHostConfig(
         Peers peers,
         Courier courier,
         boolean diskInDoubt,
-        BooleanSupplier isUpgraded,
-        RangeListener listener) {}
+        IntPredicate reachedReleases,
+        RangeListener listener) {
+
+    public boolean hasReached(int release) {
+        return reachedReleases.test(release);
+    }
+}

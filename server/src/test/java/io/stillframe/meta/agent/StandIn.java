@@ -3,11 +3,11 @@ package io.stillframe.meta.agent;
 import io.stillframe.backup.work.WorkHost;
 import io.stillframe.backup.work.Worker;
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.NodeStatus;
-import io.stillframe.meta.Release;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.ReportPeriod;
@@ -240,7 +240,7 @@ final class StandIn implements Self {
                     case "nodeId" -> nodeId();
                     case "loop" -> loop;
                     case "tuning" -> environment;
-                    case "isUpgraded" -> roster.isUpgraded();
+                    case "hasReached" -> roster.hasReached((int) with[0]);
                     case "handle" ->
                         server.onCall((Class<Call<Object>>) with[0], (Role) with[1], loop, (Function<
                                         Call<Object>, CompletableFuture<Object>>)

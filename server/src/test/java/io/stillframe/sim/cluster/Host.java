@@ -2,9 +2,9 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.Release;
 import io.stillframe.gateway.SimGateway;
 import io.stillframe.meta.Cluster;
-import io.stillframe.meta.Release;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
 import io.stillframe.protocol.Route;
@@ -50,7 +50,7 @@ final class Host implements NodeConfig.Listener {
     }
 
     Host(World world, String name, String zone) {
-        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.PREVIOUS : Release.CURRENT;
+        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.V0_6_0 : Release.CURRENT;
         this.world = world;
         this.zone = zone;
         simulator = world.simulator();
@@ -120,7 +120,7 @@ final class Host implements NodeConfig.Listener {
     }
 
     boolean isGateOpen() {
-        return process.isAlive() && cluster.isDone() && cluster.resultNow().isUpgraded();
+        return process.isAlive() && cluster.isDone() && cluster.resultNow().hasReached(Release.CURRENT);
     }
 
     /** Does what the comparison of replicas does to one that differs. */
