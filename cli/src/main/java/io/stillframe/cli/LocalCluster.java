@@ -86,12 +86,18 @@ final class LocalCluster implements AutoCloseable {
         try (Remote remote = new Remote(addresses, certs)) {
             List<Integer> ids = new LocalStartup(nodes, remote, timeout).await(warn);
             List<Node> started = new ArrayList<>();
-            for (int i = 0; i < nodes.size(); i++) {
-                started.add(describe(nodes.get(i), ids.get(i)));
+            List<LocalNode> members =
+                    nodes.stream().filter(node -> !node.provedRemoved()).toList();
+            for (int i = 0; i < members.size(); i++) {
+                started.add(describe(members.get(i), ids.get(i)));
             }
             String console =
                     (plan.tls() ? "https://" : "http://") + started.getFirst().http() + "/";
-            return new Started(started, String.join(",", addresses), console, certs == null ? null : certs.toString());
+            return new Started(
+                    started,
+                    String.join(",", members.stream().map(LocalNode::address).toList()),
+                    console,
+                    certs == null ? null : certs.toString());
         }
     }
 

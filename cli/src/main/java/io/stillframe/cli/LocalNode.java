@@ -65,6 +65,11 @@ final class LocalNode {
                 : Optional.empty();
     }
 
+    /** Whether this command has launched the node, and it has stopped since an operator had removed it. */
+    boolean provedRemoved() {
+        return launched != null && !launched.isAlive() && launched.exitValue() == NodeStartCommand.REMOVED_EXIT_STATUS;
+    }
+
     /** Fails with the end of the log if the node has stopped. */
     ProcessHandle requireRunning() throws IOException {
         Optional<ProcessHandle> process = process();

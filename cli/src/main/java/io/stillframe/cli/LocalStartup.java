@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -28,7 +29,7 @@ final class LocalStartup {
         this.timeout = timeout;
     }
 
-    /** Returns the nodes' ids, in order. */
+    /** Returns the ids of the nodes that have not been removed, in order. */
     List<Integer> await(Consumer<String> warn) throws IOException, InterruptedException {
         if (awaitAll(_ -> true).stream().allMatch(node -> node.clusterId() == null)) {
             remote.callAnyNode(new Admin.Init());
@@ -59,12 +60,12 @@ final class LocalStartup {
     private List<Description> awaitAll(Predicate<Description> ready) throws IOException, InterruptedException {
         List<Description> descriptions = new ArrayList<>();
         for (LocalNode node : nodes) {
-            descriptions.add(awaitNode(node, ready));
+            awaitNode(node, ready).ifPresent(descriptions::add);
         }
         return descriptions;
     }
 
-    private Description awaitNode(LocalNode node, Predicate<Description> ready)
+    private Optional<Description> awaitNode(LocalNode node, Predicate<Description> ready)
             throws IOException, InterruptedException {
         Polling polling = new Polling();
         while (true) {
@@ -72,13 +73,18 @@ final class LocalStartup {
             try {
                 Description description = Futures.await(remote.describe(node.address()));
                 if (ready.test(description)) {
-                    return description;
+                    return Optional.of(description);
                 }
                 obstacle = "it is waiting for " + description.waitingFor();
             } catch (StillframeException e) {
                 obstacle = e.getMessage();
             }
-            node.requireRunning();
+            if (node.process().isEmpty()) {
+                if (node.provedRemoved()) {
+                    return Optional.empty();
+                }
+                node.requireRunning();
+            }
             if (sinceLaunch.hasLasted(timeout)) {
                 throw new Failure(node.name() + " does not serve after " + Text.seconds(timeout.toSeconds()) + ": "
                         + obstacle + ". The nodes are left running; see " + node.log() + ".");

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
         footer = {"", "STILLFRAME_HEAP sets the Java heap, such as 8g."})
 final class NodeStartCommand extends Action {
     /** Tells a supervisor not to start the node again. */
-    private static final int REMOVED_EXIT_STATUS = 3;
+    static final int REMOVED_EXIT_STATUS = 3;
 
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The node's data directory.")
     Path dir;
@@ -114,7 +114,8 @@ final class NodeStartCommand extends Action {
                         + ".");
         if (node.awaitStop() == NodeProcess.Stop.REMOVED) {
             throw new Failure(
-                    "this node has been removed from the cluster; to add this machine again, use an empty --dir",
+                    "this node has been removed from the cluster. Keep its directory until `stillframe status` shows no"
+                            + " under-replicated range. To add this machine again, give it a new --dir",
                     REMOVED_EXIT_STATUS);
         }
     }

@@ -329,7 +329,7 @@ final class Enrolment {
             files.enrol(identity.as(nodeId, founding), view)
                     .thenApply(saved -> {
                         identity = saved;
-                        return new NodeFiles.Saved(saved, view);
+                        return new NodeFiles.Saved(saved, view, true);
                     })
                     .whenComplete(Futures.into(enrolled));
         }

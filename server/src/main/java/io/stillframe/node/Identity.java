@@ -25,7 +25,9 @@ record Identity(
     static final int FORMAT = 1;
 
     /** The same fields, once this release has run on the directory as a member. Earlier releases refuse it. */
-    static final int FORMAT_AFTER_UPGRADE = 3;
+    static final int FORMAT_AFTER_UPGRADE = 4;
+
+    static final int FORMAT_OF_V07 = 3;
 
     static Identity blank(RandomGenerator random, String address) {
         return new Identity(FORMAT, randomName(random), address, RangeDescriptor.NO_NODE, null, false);

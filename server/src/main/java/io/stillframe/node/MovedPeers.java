@@ -6,6 +6,7 @@ import io.stillframe.meta.Roster;
 import io.stillframe.node.Enrolment.Probe;
 import io.stillframe.node.Enrolment.Standing;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,7 +34,7 @@ final class MovedPeers {
         Member member = roster.member(id);
         String dialled = roster.addressOf(id);
         if (member == null
-                || (dialled == null && !member.address().equals(found.address()))
+                || roster.hasReached(standing.release() + 1)
                 || member.state() == NodeStatus.State.REMOVED
                 || !member.token().equals(found.token())
                 || found.token().equals(self.token())
@@ -41,7 +42,8 @@ final class MovedPeers {
                 || !checking.add(id)) {
             return;
         }
-        (dialled == null ? CompletableFuture.completedFuture(false) : isAt(member, dialled))
+        String expected = Objects.requireNonNullElse(dialled, member.address());
+        (expected.equals(found.address()) ? CompletableFuture.completedFuture(false) : isAt(member, expected))
                 .thenCombine(isAt(member, found.address()), (stayed, arrived) -> !stayed && arrived)
                 .thenAccept(moved -> {
                     if (moved && member.equals(roster.member(id))) {
@@ -55,11 +57,11 @@ final class MovedPeers {
     void review() {
         for (int id : roster.redirected()) {
             Member member = roster.member(id);
-            if (member != null && checking.add(id)) {
-                isAt(member, member.address())
+            String detour = roster.addressOf(id);
+            if (member != null && detour != null && checking.add(id)) {
+                isAt(member, member.state().mayReturn() ? member.address() : detour)
                         .thenAccept(there -> {
-                            // A replaced node is dialled only while it is there, and any other elsewhere only while it
-                            // is not.
+                            // A replaced node is dialled only while it answers, and any other until it is back home.
                             if (there == member.state().mayReturn()) {
                                 roster.endRedirection(id);
                             }

@@ -9,7 +9,6 @@ import io.stillframe.gateway.OwnNode;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
-import io.stillframe.meta.Founding;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
@@ -34,6 +33,7 @@ import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -66,6 +66,7 @@ public final class Node implements Self, OwnNode {
     private final CompletableFuture<Services> services = new CompletableFuture<>();
     private final CompletableFuture<Void> serving = new CompletableFuture<>();
     private volatile @Nullable Identity identity;
+    private volatile @Nullable Removal removal;
     private volatile @Nullable Replicas replicas;
     private volatile @Nullable JoinList joinList;
     private volatile @Nullable Readiness readiness;
@@ -171,6 +172,7 @@ public final class Node implements Self, OwnNode {
         stopping = true;
         server.close();
         caller.close();
+        Optional.ofNullable(removal).ifPresent(Removal::close);
         services.thenAcceptAsync(Services::close, loop);
         services.thenRunAsync(
                 () -> {
@@ -222,7 +224,9 @@ public final class Node implements Self, OwnNode {
             return PeerWait.describe(awaitedNodes());
         }
         if (identity != null) {
-            return services.isDone() ? "the metadata leader" : "its data to open";
+            return Optional.ofNullable(removal)
+                    .map(Removal::waitingFor)
+                    .orElse(services.isDone() ? "the metadata leader" : "its data to open");
         }
         return enrolment.state() == Future.State.SUCCESS ? enrolment.resultNow().waitingFor() : "its disk";
     }
@@ -280,7 +284,7 @@ public final class Node implements Self, OwnNode {
     private void boot() {
         enrolment
                 .thenCompose(Enrolment::enrolled)
-                .thenCompose(this::openReplicas)
+                .thenCompose(this::openAsMember)
                 .thenAccept(this::startServices)
                 .exceptionally(failure -> {
                     failedToStart(Futures.unwrap(failure));
@@ -288,11 +292,15 @@ public final class Node implements Self, OwnNode {
                 });
     }
 
-    private CompletableFuture<Replicas> openReplicas(NodeFiles.Saved saved) {
+    private CompletableFuture<Replicas> openAsMember(NodeFiles.Saved saved) {
         identity = saved.identity();
         LOG.info("This is node {} of cluster {}", nodeId(), clusterId());
-        Founding founding = Objects.requireNonNull(saved.identity().founding());
-        Roster roster = new Roster(Objects.requireNonNullElse(saved.view(), founding.firstView()), files::saveView);
+        Removal check = new Removal(config, loop, files, saved);
+        removal = check;
+        return check.awaitMembership(server).thenCompose(_ -> openReplicas(saved, check.roster()));
+    }
+
+    private CompletableFuture<Replicas> openReplicas(NodeFiles.Saved saved, Roster roster) {
         if (config.singleNode() && roster.nodes().size() > 1) {
             throw new StillframeException(
                     ErrorCode.ERR,
@@ -313,7 +321,8 @@ public final class Node implements Self, OwnNode {
         if (stopping) {
             return;
         }
-        Services started = new Services(config, loop, files, server, caller, this, open, watcher.onWrite());
+        Services started = new Services(
+                config, loop, files, server, caller, this, Objects.requireNonNull(removal), open, watcher.onWrite());
         if (config.singleNode()) {
             server.onCall(
                     Join.class,

@@ -49,9 +49,10 @@ final class NodeFiles {
     }
 
     /** What the disk held at the start. */
-    record Saved(Identity identity, @Nullable ClusterView view) {}
+    record Saved(Identity identity, @Nullable ClusterView view, boolean removalIsProved) {}
 
-    private record SavedView(int format, ClusterView view) {}
+    /** Release 0.7.0 could mark its own node as removed without proof, and saved no flag. */
+    record SavedView(int format, ClusterView view, boolean removalIsProved) {}
 
     /** Releases up to 0.5.0 saved no time. */
     record SavedTimelines(
@@ -107,7 +108,7 @@ final class NodeFiles {
             }
             SavedTimelines timelines = readIfSound(NodeDisk.Item.TIMELINES, SavedTimelines.class, "timelines");
             timelinesAtStart = Objects.requireNonNullElse(timelines, timelinesAtStart);
-            return new Saved(identity, view);
+            return new Saved(identity, view, peers != null && peers.removalIsProved());
         });
     }
 
@@ -176,7 +177,7 @@ final class NodeFiles {
 
     private ClusterView write(ClusterView view) throws IOException {
         shutOutEarlierReleases();
-        disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(new SavedView(Identity.FORMAT, view)));
+        disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(new SavedView(Identity.FORMAT, view, true)));
         return view;
     }
 

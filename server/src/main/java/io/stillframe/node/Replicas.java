@@ -66,7 +66,7 @@ record Replicas(
         if (identity.replicasToCreate()) {
             return Wal.Past.MAYBE_NEW;
         }
-        return identity.format() < Identity.FORMAT_AFTER_UPGRADE ? Wal.Past.ANY_RELEASE : Wal.Past.THIS_RELEASE;
+        return identity.format() < Identity.FORMAT_OF_V07 ? Wal.Past.ANY_RELEASE : Wal.Past.THIS_RELEASE;
     }
 
     private static Replicas start(

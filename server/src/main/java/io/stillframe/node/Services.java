@@ -42,6 +42,7 @@ final class Services implements AgentConfig.Host {
 
     private final NodeConfig config;
     private final NodeFiles files;
+    private final Removal removal;
     private final Replicas replicas;
     private final Agent agent;
     private final AsyncClient client;
@@ -64,10 +65,12 @@ final class Services implements AgentConfig.Host {
             RpcServer server,
             RpcCaller caller,
             Self self,
+            Removal removal,
             Replicas replicas,
             Consumer<WriteTrace> onWrite) {
         this.config = config;
         this.files = files;
+        this.removal = removal;
         this.replicas = replicas;
         Environment environment = config.environment();
         Identity identity = replicas.identity();
@@ -226,6 +229,11 @@ final class Services implements AgentConfig.Host {
     @Override
     public void onRemoved() {
         config.listener().onRemoved();
+    }
+
+    @Override
+    public void onTurnedAway(String address) {
+        removal.onTurnedAway(address);
     }
 
     /** Until this succeeds, the node doubts its own vote in every range that it has yet to catch up with. */

@@ -23,6 +23,10 @@ final class TestNode implements NodeConfig.Listener {
     List<String> join;
     Node node;
     String stopReason;
+
+    /** How long a removed node goes on answering while it closes. */
+    Duration closingTime = Duration.ZERO;
+
     private final Simulator simulator;
     private final String zone;
     private final MemoryDestination destination;
@@ -122,7 +126,8 @@ final class TestNode implements NodeConfig.Listener {
 
     @Override
     public void onRemoved() {
-        onCannotRun("removed");
+        stopReason = "removed";
+        simulator.after(closingTime.toNanos(), process::kill);
     }
 
     @Override

@@ -155,7 +155,7 @@ class UpgradeGateTest {
     void earlierReleasesRefuseADirectoryThatThisOneHasRunOn() {
         found(Release.V0_6_0);
 
-        assertThat(formatOf(cluster.nodes.getFirst())).isEqualTo(3);
+        assertThat(formatOf(cluster.nodes.getFirst())).isEqualTo(4);
     }
 
     @Test

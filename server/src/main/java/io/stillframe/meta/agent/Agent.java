@@ -29,6 +29,7 @@ import io.stillframe.protocol.NowIn;
 import io.stillframe.range.MetaLease;
 import io.stillframe.range.Ranges;
 import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.server.Bans;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
@@ -61,7 +62,6 @@ public final class Agent implements Cluster, AutoCloseable {
     private final Handlers handlers = new Handlers();
     private final LeaderLink link;
     private final Reporter reporter;
-    private final LostNodes lostNodes;
     private final ClusterTime time;
     private final Timekeeper timekeeper;
     private final List<Consumer<Settings>> settingsListeners = new ArrayList<>();
@@ -81,13 +81,12 @@ public final class Agent implements Cluster, AutoCloseable {
         this.config = config;
         roster = config.roster();
         ranges = config.ranges();
-        lostNodes = new LostNodes(this, config);
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
         link = new LeaderLink(this, roster, () -> leader, config.random());
         reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
-        lostNodes.register();
+        new LostNodes(this, config).register();
         answerPeers();
         answerLookups(new RouteFinder(this, ranges, roster, link));
         LeaderCalls.forward(this);
@@ -289,13 +288,13 @@ public final class Agent implements Cluster, AutoCloseable {
         String address = roster.addressOf(node);
         return address == null
                 ? Futures.on(loop, Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " has no known address"))
-                : watched(caller.call(node, address, call, timeout));
+                : watched(address, caller.call(node, address, call, timeout));
     }
 
-    private <R> CompletableFuture<R> watched(CompletableFuture<R> answer) {
+    private <R> CompletableFuture<R> watched(String address, CompletableFuture<R> answer) {
         answer.whenComplete((_, failure) -> {
-            if (failure != null) {
-                lostNodes.onCallFailed(failure);
+            if (failure != null && Futures.messageOf(failure).equals(Bans.REFUSAL)) {
+                loop().execute(() -> config.host().onTurnedAway(address));
             }
         });
         return answer;
@@ -453,7 +452,8 @@ public final class Agent implements Cluster, AutoCloseable {
         }
         if (state() == NodeStatus.State.REMOVED) {
             config.host().onRemoved();
+        } else {
+            firstNews.complete(null);
         }
-        firstNews.complete(null);
     }
 }

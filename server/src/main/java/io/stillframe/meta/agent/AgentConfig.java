@@ -65,6 +65,9 @@ public record AgentConfig(
         /** An operator has removed this node from the cluster. */
         void onRemoved();
 
+        /** The peer at that address has refused a call as that of a removed node, which may not be true. */
+        void onTurnedAway(String address);
+
         /** Completes on the control loop, once it is on disk. */
         CompletableFuture<Void> saveView(ClusterView view);
     }

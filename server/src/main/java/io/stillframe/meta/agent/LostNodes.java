@@ -2,6 +2,7 @@ package io.stillframe.meta.agent;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
  * Shuts nodes out for good, without the metadata group, which may have been lost with them. A ban is the state
  * {@code REMOVED} in a node's own roster. See {@code journal/range-repair.md}.
  */
-final class LostNodes {
+public final class LostNodes {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -39,9 +40,20 @@ final class LostNodes {
     private static final Duration TIMEOUT_OF_LOST = Duration.ofSeconds(1);
 
     /** Asks for the members that the caller may not know, and for what is known of the lost. */
-    record AskOfLost(List<Member> lost, boolean ban, long membersVersion, int highestId) implements Call<Testimony> {}
+    public record AskOfLost(List<Member> lost, boolean ban, long membersVersion, int highestId)
+            implements Call<Testimony> {
+        /** Asks only whether a member has been removed, and for all members. Release 0.7.0 answers it too. */
+        public static AskOfLost inquiry(Member member) {
+            return new AskOfLost(List.of(member), false, 0, 0);
+        }
 
-    record Testimony(
+        @JsonIgnore
+        public boolean isInquiry() {
+            return highestId == 0;
+        }
+    }
+
+    public record Testimony(
             int from,
             List<Member> news,
             Settings settings,
@@ -61,28 +73,20 @@ final class LostNodes {
     }
 
     void register() {
-        // A node of 0.6.0 learns of its removal only from the answer to a report.
-        config.server()
-                .bans()
-                .follow(node -> roster.hasReached(Release.V0_7_0)
-                        && (roster.isRemoved(node) || roster.isRemoved(cluster.nodeId())));
+        config.server().bans().follow(this::judge);
         cluster.handle(AskOfLost.class, Role.NODE, this::testify);
         cluster.handle(Loss.SurveyLoss.class, Role.NODE, this::survey);
-        if (roster.isRemoved(cluster.nodeId())) {
-            config.host().onRemoved();
-        }
     }
 
-    /** Any thread. A node that a peer turns away notes that on its disk, so that it never serves again even alone. */
-    void onCallFailed(Throwable failure) {
-        if (Futures.messageOf(failure).equals(Bans.REFUSAL)) {
-            cluster.loop().execute(() -> {
-                if (!roster.isRemoved(cluster.nodeId())) {
-                    ban(List.of(config.self()))
-                            .whenComplete((_, _) -> config.host().onRemoved());
-                }
-            });
+    /** A node of 0.6.0 could not confirm a ban, so none is enforced beside one. */
+    private Bans.Verdict judge(int caller) {
+        if (!roster.hasReached(Release.V0_7_0)) {
+            return Bans.Verdict.ADMITTED;
         }
+        if (roster.isRemoved(caller)) {
+            return Bans.Verdict.CALLER_REMOVED;
+        }
+        return roster.isRemoved(cluster.nodeId()) ? Bans.Verdict.SELF_REMOVED : Bans.Verdict.ADMITTED;
     }
 
     private CompletableFuture<Void> ban(List<Member> lost) {

@@ -156,11 +156,14 @@ public final class LeaderCalls {
     }
 
     private Join.Joined join(Join call) {
-        leader.upgrade.admit(call);
+        leader.upgrade.admit(call.release());
         return new Join.Joined(leader.members.join(call).id(), founding, view(0, 0));
     }
 
     private Internal.News hear(Internal.Report report) {
+        if (leader.members.get(report.node()).state() == NodeStatus.State.REPLACED) {
+            leader.upgrade.admit(report.figures().release());
+        }
         leader.members.hear(report);
         users.hear(report);
         if (leader.upgrade.isDue()) {

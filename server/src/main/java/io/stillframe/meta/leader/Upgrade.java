@@ -2,7 +2,6 @@ package io.stillframe.meta.leader;
 
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Founding;
-import io.stillframe.meta.Join;
 import io.stillframe.meta.Member;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -70,8 +69,9 @@ final class Upgrade {
                 .reduce(Release.CURRENT, Math::min);
     }
 
-    void admit(Join request) {
-        if (request.release() < Math.max(Release.V0_6_0, reached())) {
+    /** Refuses a node that is new, or was left out of the upgrade as replaced, if it could not read what the others send. */
+    void admit(int release) {
+        if (release < Math.max(Release.V0_6_0, reached())) {
             throw new StillframeException(
                     ErrorCode.ERR, "the cluster runs a later version of Stillframe; upgrade this node before it joins");
         }

@@ -271,7 +271,9 @@ final class ServerConnection implements Network.Receiver {
         byte[] json = in.readBytes();
         ByteBuffer cargo = readCargo.apply(in);
         Backlog.Part backlog = cargo.hasRemaining() ? backlogs.cargo : backlogs.calls;
-        if (!admit(id, backlog, cost)) {
+        // A node of 0.6.0 learns of its removal only from the answer to a report, which takes these two calls.
+        boolean mayBeRemoved = callerIsOlder && (name.equals("FindLeader") || name.equals("AskLeader"));
+        if (!(mayBeRemoved ? findRoom(id, backlog, cost) : admit(id, backlog, cost))) {
             onEnd.run();
             return;
         }
@@ -296,7 +298,7 @@ final class ServerConnection implements Network.Receiver {
         if (!(failure instanceof StillframeException)) {
             LOG.error("The handler of {} failed", name, failure);
         }
-        respondOrClose(id, new Response.Failure(Futures.codeOf(failure), Futures.messageOf(failure)));
+        respondOrClose(id, new Response.Failure(Futures.codeOf(failure), Bans.passedOn(Futures.messageOf(failure))));
     }
 
     private void respond(long id, Response response) {
@@ -336,10 +338,22 @@ final class ServerConnection implements Network.Receiver {
     }
 
     private boolean admit(long id, Backlog.Part backlog, long cost) {
-        if (server.bans().isBanned(callerNode)) {
-            respondOrClose(id, new Response.Failure(ErrorCode.UNAVAILABLE, Bans.REFUSAL));
-            return false;
+        return admitCaller(id) && findRoom(id, backlog, cost);
+    }
+
+    private boolean admitCaller(long id) {
+        String refusal = switch (server.bans().verdictOn(callerNode)) {
+            case ADMITTED -> null;
+            case CALLER_REMOVED -> Bans.REFUSAL;
+            case SELF_REMOVED -> "node " + server.self.nodeId() + " has been removed, and is stopping";
+        };
+        if (refusal != null) {
+            respondOrClose(id, new Response.Failure(ErrorCode.UNAVAILABLE, refusal));
         }
+        return refusal == null;
+    }
+
+    private boolean findRoom(long id, Backlog.Part backlog, long cost) {
         boolean admitted = backlog.tryAdmit(cost);
         if (!admitted) {
             respondOrClose(id, backlog.refusal());

@@ -198,7 +198,13 @@ final class Host implements NodeConfig.Listener {
     public void onRemoved() {
         if (mayBeRemoved) {
             simulator.count("nodes that heard of their removal");
-            simulator.after(0, () -> replaceDisk(world.newDisk(), false));
+            // A real node goes on answering while it closes.
+            SimProcess closing = process;
+            simulator.after(simulator.between(Duration.ofMillis(1), Duration.ofSeconds(1)), () -> {
+                if (process == closing) {
+                    replaceDisk(world.newDisk(), false);
+                }
+            });
         } else {
             onCannotRun("it has been removed");
         }
