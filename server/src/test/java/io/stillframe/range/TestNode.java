@@ -12,18 +12,21 @@ import io.stillframe.sim.SimFolder;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
+import io.stillframe.sim.SlowReplay;
 import io.stillframe.storage.MemoryDisk;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
 import io.stillframe.wal.WalOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 
 /** The range layer of one simulated node, with nothing above it. */
@@ -38,6 +41,8 @@ final class TestNode implements RangeListener {
     Wal wal;
     RangeHost ranges;
     String staleEvidence;
+    boolean vouchedFor;
+    LongFunction<Duration> replayDelay = _ -> Duration.ZERO;
     Function<Request, CompletableFuture<Response>> carrier = _ -> new CompletableFuture<>();
     UnaryOperator<Store> storeWrapper = UnaryOperator.identity();
 
@@ -56,6 +61,7 @@ final class TestNode implements RangeListener {
 
     void start(List<RangeDescriptor> founding, boolean diskInDoubt) {
         process = machine.start();
+        vouchedFor = false;
         RangeThreads threads = RangeThreads.start(process);
         Loop loop = threads.loop();
         writer = process.newWorkers("writer", 1);
@@ -64,7 +70,7 @@ final class TestNode implements RangeListener {
             RangeHost.found(store, founding, false);
         }
         try {
-            wal = Wal.open(process, loop, logFolder.mount(), logOptions);
+            wal = SlowReplay.wrap(Wal.open(process, loop, logFolder.mount(), logOptions), loop, replayDelay);
             ranges = RangeHost.start(new RangeHostConfig(
                     id,
                     process,
@@ -89,6 +95,12 @@ final class TestNode implements RangeListener {
         process.cutPower();
         logFolder.losePower(simulator.random());
         storeDisk.crash(simulator.random());
+    }
+
+    /** A power cut that leaves the store with nothing beyond its last flush. */
+    void loseAllThatIsUnflushed() {
+        storeDisk = storeDisk.copy();
+        losePower();
     }
 
     /** Stops this node from applying entries, while it goes on logging and acknowledging them. */
@@ -124,7 +136,9 @@ final class TestNode implements RangeListener {
     public void onRangeChanged(long rangeId) {}
 
     @Override
-    public void onVouchedFor() {}
+    public void onVouchedFor() {
+        vouchedFor = true;
+    }
 
     @Override
     public void onLogDurable(long position) {}

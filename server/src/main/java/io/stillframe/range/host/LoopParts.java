@@ -185,7 +185,7 @@ final class LoopParts implements Replica.Events {
                 leaseShedder,
                 comparisons,
                 shared.background);
-        AbsentRanges absent = new AbsentRanges(services, tombstones, earlyProbes);
+        AbsentRanges absent = new AbsentRanges(services, replicas.replay, tombstones, earlyProbes);
         inbox = new Inbox(
                 services,
                 replicas,

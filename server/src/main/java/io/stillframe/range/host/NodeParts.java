@@ -52,7 +52,8 @@ final class NodeParts {
         timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());
         NodeHealth health = new NodeHealth(self, replicas, config.listener());
         Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, health);
-        Vouching vouching = new Vouching(self, wal, loop, diskCheck, liveness, config.listener()::onVouchedFor);
+        Vouching vouching =
+                new Vouching(self, wal, loop, diskCheck, liveness, replicas.replay, config.listener()::onVouchedFor);
         services = new NodeServices(wal, new CatchUpPace(loop), liveness, vouching, health, clock, knownTimelines);
 
         background = environment.newBackgroundWorkers("copy", COPY_THREADS);

@@ -32,6 +32,7 @@ public final class Vouching {
 
     private final Loop loop;
     private final Heartbeats heartbeats;
+    private final UnbornRanges unborn;
     private final Runnable onSettled;
     private final long startNanos;
     private final Map<Long, Probation> replicas = new LinkedHashMap<>();
@@ -48,11 +49,19 @@ public final class Vouching {
     private boolean allLetIn;
 
     /** {@code onSettled} runs when the disk is known to hold all that its peers count on. */
-    public Vouching(int self, Wal wal, Loop loop, DiskCheck check, Heartbeats heartbeats, Runnable onSettled) {
+    public Vouching(
+            int self,
+            Wal wal,
+            Loop loop,
+            DiskCheck check,
+            Heartbeats heartbeats,
+            UnbornRanges unborn,
+            Runnable onSettled) {
         this.self = self;
         this.check = check;
         this.loop = loop;
         this.heartbeats = heartbeats;
+        this.unborn = unborn;
         this.onSettled = onSettled;
         lockouts = new Lockouts(wal, loop, check, heartbeats);
         diskInDoubt = check.startedInDoubt;
@@ -64,7 +73,10 @@ public final class Vouching {
     /** Call it for each replica that is opened. A log is blank if it holds nothing beyond the range's birth. */
     public Probation begin(long rangeId, Raft raft, boolean blankLog) {
         boolean mayBeOld = check.doubts.mayHaveForgotten(rangeId);
-        if (mayBeOld && (diskInDoubt || blankLog)) {
+        // The disk's doubt may have ended without a range that could not be born, and whose log has caught up with
+        // nobody.
+        boolean leftBehind = check.startedInDoubt && unborn.isUnborn(rangeId);
+        if (mayBeOld && (diskInDoubt || blankLog || leftBehind)) {
             raft.doubtLog();
         }
         Probation probation = new Probation(this, rangeId, raft, mayBeOld && diskInDoubt, blankLog);
@@ -101,9 +113,10 @@ public final class Vouching {
 
     public void tick() {
         unsettled.values().removeIf(Probation::isSettled);
+        boolean awaitsBirths = unborn.awaitsBirths();
         if (diskInDoubt || !allLetIn) {
             allLetIn |= unsettled.values().stream().allMatch(Probation::isOver);
-            if (unsettled.isEmpty()) {
+            if (unsettled.isEmpty() && !(diskInDoubt && awaitsBirths)) {
                 diskInDoubt = false;
                 onSettled.run();
             }

@@ -54,14 +54,15 @@ public final class LocalRepairs implements RepairPort {
                     serving.add(replica.state());
                 }
             }
+            boolean replaying = replicas.replay.isUnderWay();
             List<Remnant> remnants = replicas.all().stream()
                     .filter(replica -> !replica.descriptor().holdsKeys()
                             || spans.stream().anyMatch(replica.shape().span()::overlaps))
-                    .map(this::describe)
+                    .map(replica -> describe(replica, replaying))
                     .toList();
             long highestRange = replicas.all().stream()
                     .mapToLong(replica -> replica.id)
-                    .reduce(shop.writer().highestBuriedId(), Math::max);
+                    .reduce(Math.max(shop.writer().highestBuriedId(), replicas.replay.highestUnbornId()), Math::max);
             List<FenceSeen> fences = replicas.all().stream()
                     .flatMap(replica -> Heirs.fencesIn(replica.shape()))
                     .distinct()
@@ -85,7 +86,8 @@ public final class LocalRepairs implements RepairPort {
         });
     }
 
-    private Remnant describe(Replica replica) {
+    /** No replica is at rest while its node is replaying, since another may be about to take it in. */
+    private Remnant describe(Replica replica, boolean replaying) {
         long last = replica.log.lastIndex();
         return new Remnant(
                 shop.node().id(),
@@ -93,7 +95,7 @@ public final class LocalRepairs implements RepairPort {
                 replica.raft.members().voters(),
                 replica.hasData() && !replica.trust().isUnfit(),
                 isSound(replica),
-                replica.raft.leadership() != null || !replica.isQuiet(),
+                replaying || replica.raft.leadership() != null || !replica.isQuiet(),
                 replica.probation.isOver(),
                 replica.log.termAt(last),
                 last,

@@ -14,10 +14,15 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** This node's replicas, by id and by key. Their spans never overlap. Any thread may look one up by key. */
+/**
+ * This node's replicas, by id and by key. Their spans never overlap. Any thread may look one up by key. After a restart, a
+ * range that has no replica may still be on this node: ask {@link #replay}.
+ */
 public final class ReplicaTable {
     /** Copied on each change, which is rare, so that a lookup is one binary search without a lock. */
     private record ByKey(Key[] starts, Replica[] replicas) {}
+
+    public final LogReplay replay = new LogReplay();
 
     private final Map<Long, Replica> byId = new LinkedHashMap<>();
     private volatile ByKey byKey = new ByKey(new Key[0], new Replica[0]);
@@ -36,6 +41,14 @@ public final class ReplicaTable {
         int found = Arrays.binarySearch(table.starts(), key);
         int index = found >= 0 ? found : -found - 2;
         return index < 0 ? null : table.replicas()[index];
+    }
+
+    /** The replica whose span ends at the key. */
+    public @Nullable Replica endingAt(Key key) {
+        ByKey table = byKey;
+        int found = Arrays.binarySearch(table.starts(), key);
+        int index = found >= 0 ? found - 1 : -found - 2;
+        return index >= 0 && table.replicas()[index].shape().span().end().equals(key) ? table.replicas()[index] : null;
     }
 
     /** The replicas of user keys, in key order. */

@@ -9,6 +9,7 @@ import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.peer.PeerMessage.ForRaft;
 import io.stillframe.range.peer.PeerMessage.ForRange;
+import io.stillframe.range.replica.LogReplay;
 import io.stillframe.range.replica.Messenger;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaServices;
@@ -22,15 +23,17 @@ public final class AbsentRanges {
     private final Messenger messenger;
     private final Liveness liveness;
     private final Vouching vouching;
+    private final LogReplay replay;
     private final Tombstones tombstones;
     private final EarlyProbes earlyProbes;
 
-    public AbsentRanges(ReplicaServices services, Tombstones tombstones, EarlyProbes earlyProbes) {
+    public AbsentRanges(ReplicaServices services, LogReplay replay, Tombstones tombstones, EarlyProbes earlyProbes) {
         this.wal = services.shared().wal();
         this.scheduler = services.scheduler();
         this.messenger = services.messenger();
         this.liveness = services.shared().liveness();
         this.vouching = services.shared().vouching();
+        this.replay = replay;
         this.tombstones = tombstones;
         this.earlyProbes = earlyProbes;
     }
@@ -57,12 +60,17 @@ public final class AbsentRanges {
         }
     }
 
-    /** A member that missed the split which made this range still votes, or the others could lack a majority. */
+    /**
+     * A member that missed the split which made this range still votes, or the others could lack a majority. One that is only
+     * replaying the split has the range's data, so its refusal must not be passed over.
+     */
     private void voteWithoutReplica(int from, long id, RaftMessage.VoteRequest request, Tombstone tombstone) {
         if (!tombstone.exists() && vouching.mayVoteWithoutReplica() && liveness.mayVote()) {
             Weight weight = vouching.doubts().mayHaveForgotten(id) ? Weight.IN_DOUBT : Weight.SURE;
-            RaftMessage reply = Ballots.castWithoutData(wal.log(id), from, request, weight)
-                    .withAlibi(vouching.alibiWithoutReplica(id));
+            RaftMessage.VoteReply vote = replay.mayBeBorn(id)
+                    ? Ballots.cast(wal.log(id), from, request).withWeight(weight)
+                    : Ballots.castWithoutData(wal.log(id), from, request, weight);
+            RaftMessage reply = vote.withAlibi(vouching.alibiWithoutReplica(id));
             scheduler.whenDurable(() -> messenger.send(from, new ForRaft(id, reply)));
         }
     }

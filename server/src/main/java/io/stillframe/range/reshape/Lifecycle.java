@@ -7,6 +7,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Raft;
+import io.stillframe.raft.RaftLog;
 import io.stillframe.range.apply.Applier;
 import io.stillframe.range.apply.StoreWriter;
 import io.stillframe.range.peer.PeerMessage;
@@ -21,7 +22,10 @@ import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
 import io.stillframe.range.state.Tombstone;
+import io.stillframe.wal.Wal;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,11 +76,22 @@ public final class Lifecycle implements Applier.Listener {
                 .map(state -> new Replica(services, events, state))
                 .toList();
         replicas.fill(all);
+        replicas.replay.begin(all, unbornLogs(recovered));
+        services.shared().clock().observe(replicas.replay.lastUnbornTimestamp());
         for (Replica replica : all) {
             start(replica);
             replica.releaseLogThrough(replica.appliedIndex());
         }
         recovered.tombstones().forEach(this::recoverTombstone);
+    }
+
+    private Map<Long, RaftLog> unbornLogs(RangeStore.Recovered recovered) {
+        Wal wal = services.shared().wal();
+        return wal.rangeIds().stream()
+                .filter(id ->
+                        replicas.get(id) == null && !recovered.tombstones().containsKey(id))
+                .filter(id -> wal.log(id).lastIndex() > 0)
+                .collect(Collectors.toMap(id -> id, wal::log));
     }
 
     private void recoverTombstone(long rangeId, Tombstone tombstone) {
@@ -93,6 +108,7 @@ public final class Lifecycle implements Applier.Listener {
     private Replica open(RangeState state) {
         Replica replica = new Replica(services, events, state);
         replicas.add(replica);
+        replicas.replay.onOpened(replica);
         start(replica);
         return replica;
     }
@@ -319,17 +335,20 @@ public final class Lifecycle implements Applier.Listener {
                 && newer.span().contains(replica.start);
     }
 
-    /** Whether the left neighbour on this node has yet to apply the merge, and will need this replica's keys. */
+    /**
+     * Whether the left neighbour on this node has yet to apply the merge, and will need this replica's keys. It may have splits
+     * and other merges to apply first, and so still be another range. A key's generation only rises through those.
+     */
     public boolean isAwaitedByLeft(Replica replica) {
+        Replica left = replicas.endingAt(replica.start);
+        if (left == null || !left.hasData()) {
+            return false;
+        }
         if (replica.shape().merge() instanceof MergeRole.Frozen frozen) {
-            Replica left = replicas.get(frozen.leftId());
-            return left != null && left.hasData() && left.shape().generation() <= frozen.leftGeneration();
+            return left.shape().generation() <= frozen.leftGeneration();
         }
         // It has yet to apply the freeze.
-        return replica.isStalled()
-                && replicas.all().stream()
-                        .anyMatch(left ->
-                                left.shape().merge() instanceof MergeRole.Left role && role.rightId() == replica.id);
+        return replica.isStalled() && (left.isMerging() || left.appliedIndex() < left.log.savedCommit());
     }
 
     public void destroy(Replica replica, Tombstone cause) {

@@ -182,13 +182,15 @@ public final class LocalTimelines implements TimelinePort {
     }
 
     private Survey surveyNow(List<Integer> silent) {
-        long highest = timelines.reached();
+        long highest = Math.max(timelines.reached(), replicas.replay.lastUnbornTimestamp());
         List<Span> covered = new ArrayList<>();
         Set<Integer> fellows = new TreeSet<>();
         for (Replica replica : replicas.all()) {
             highest = Math.max(highest, replica.log.lastTimestamp());
             fellows.addAll(replica.descriptor().members());
+            fellows.addAll(replica.raft.members().all());
         }
+        replicas.replay.unbornMemberships().forEach(members -> fellows.addAll(members.all()));
         for (Replica replica : silent.isEmpty() ? List.<Replica>of() : replicas.inKeyOrder()) {
             if (covers(replica, silent)) {
                 Span.append(covered, replica.view().served());
@@ -205,11 +207,15 @@ public final class LocalTimelines implements TimelinePort {
                 silent.isEmpty() ? List.of() : sharedVoters());
     }
 
+    /** Voters do not count once the log has replaced them, since that may have been applied before a restart. */
     private List<List<Integer>> sharedVoters() {
         List<Integer> members = timelines.standing().binding().stream()
                 .flatMap(charter -> charter.members().stream())
                 .toList();
         return replicas.all().stream()
+                .filter(replica -> replica.descriptor()
+                        .voters()
+                        .equals(replica.raft.members().voters()))
                 .map(replica -> replica.descriptor().voters())
                 .filter(voters -> voters.size() > 1 && voters.contains(node.id()) && !isMinority(members, voters))
                 .map(voters -> voters.stream().sorted().toList())

@@ -87,7 +87,8 @@ final class EntryApplier {
             outcomes.add(applyAndHash(entry, command));
             hashes[outcomes.size() - 1] = state.hash;
         }
-        state.sweep(state.applied.timestamp());
+        // A frozen range's later entries may be stamped long after the merge that takes its receipts.
+        state.sweep(state.shape.sealedAt(state.applied));
         List<Key> coldKeys = state.parked ? coldKeysOf(entries.subList(outcomes.size(), entries.size())) : List.of();
         return new Applied(state.shape, state.applied, outcomes, hashes, born, coldKeys);
     }

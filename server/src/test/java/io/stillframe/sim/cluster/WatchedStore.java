@@ -1,5 +1,8 @@
 package io.stillframe.sim.cluster;
 
+import static io.stillframe.sim.Proxies.forward;
+import static io.stillframe.sim.Proxies.proxy;
+
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
@@ -9,10 +12,6 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.run.Parcel;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,17 +99,5 @@ final class WatchedStore {
             }
             return forward(snapshot, method, arguments);
         });
-    }
-
-    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
-    }
-
-    private static Object forward(Object target, Method method, Object[] arguments) throws Throwable {
-        try {
-            return method.invoke(target, arguments);
-        } catch (InvocationTargetException e) {
-            throw e.getCause();
-        }
     }
 }

@@ -1,0 +1,165 @@
+package io.stillframe.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.sim.SimFolder;
+import io.stillframe.storage.MemoryDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Nodes restart with splits and merges that only their logs have, and one range takes long to replay. */
+class ReplayTest {
+    private static final long FIRST = 2;
+    private static final Duration REPLAY = Duration.ofSeconds(8);
+
+    private final TestCluster cluster = new TestCluster();
+    private final List<TestNode> nodes = Stream.of(1, 2, 3).map(cluster::node).toList();
+
+    @Test
+    void aFrozenRangeWaitsForALeftRangeThatIsNotBornYet() {
+        long frozen = splitAndMergeWithoutFlushing();
+        RangeDescriptor merged = cluster.descriptor("z");
+        restartAllWithSlow(FIRST);
+
+        cluster.run(3_000);
+        nodes.forEach(node -> node.ranges.retireIfObsolete(frozen, merged));
+        cluster.run(REPLAY.toMillis());
+
+        assertThat(cluster.get("n")).isEqualTo("left");
+        assertThat(cluster.get("z")).isEqualTo("right");
+    }
+
+    @Test
+    void aRepairDoesNotTakeAFrozenRangeForOneAtRestDuringAReplay() {
+        splitAndMergeWithoutFlushing();
+        long unborn = cluster.descriptor("z").id();
+        restartAllWithSlow(FIRST);
+        cluster.cutOff(1);
+        cluster.run(3_000);
+
+        RepairPort.Findings found = cluster.await(
+                cluster.node(1).ranges.repairs().examine(List.of(Span.ALL.withStart(Key.of("t"))), List.of()));
+
+        assertThat(found.remnants()).singleElement().matches(RepairPort.Remnant::busy);
+        assertThat(found.highestRangeId()).isEqualTo(unborn);
+    }
+
+    @Test
+    void aWriteThatWasRetriedAfterAMergeIsAppliedOnceAfterALongOutage() {
+        cluster.change("", cluster.splitAt("m"));
+        long right = cluster.descriptor("z").id();
+        flushForTheLastTime();
+        Request.Attempt increment = cluster.attempt(new Step.Increment(Key.of("z"), 1));
+        cluster.ask(increment);
+        cluster.change("", new RangeChange.Merge(Key.of("m")));
+        cluster.ask(increment);
+
+        nodes.forEach(TestNode::loseAllThatIsUnflushed);
+        cluster.run(40_000);
+        nodes.forEach(node -> startWithSlow(node, right, false));
+        cluster.run(REPLAY.toMillis());
+
+        assertThat(cluster.get("z")).isEqualTo("1");
+    }
+
+    @Test
+    void anOldDiskDoesNotOutvoteANodeThatIsReplayingASplit() {
+        writeToANewHalfAndRollNode1Back();
+        startWithSlow(cluster.node(2), FIRST, false);
+        cluster.node(1).start(List.of(), true);
+        cluster.run(REPLAY.toMillis());
+
+        assertThat(cluster.get("z")).isEqualTo("new");
+    }
+
+    @Test
+    void aDiskStaysInDoubtUntilItsUnbornRangesHaveCaughtUp() {
+        flushForTheLastTime();
+        cluster.change("", cluster.splitAt("m"));
+        cluster.put("z", "v");
+        cluster.run(500);
+        TestNode node = cluster.node(3);
+        node.loseAllThatIsUnflushed();
+        startWithSlow(node, FIRST, true);
+
+        cluster.run(REPLAY.toMillis() - 1_000);
+        assertThat(node.vouchedFor).isFalse();
+        cluster.await("the end of the doubt", () -> node.vouchedFor);
+    }
+
+    @Test
+    void aSurveyCountsTheTimestampsAndMembersOfAnUnbornRange() {
+        flushForTheLastTime();
+        cluster.change("", cluster.splitAt("m"));
+        cluster.addVoter("z", 4);
+        cluster.run(5_000);
+        long confirmed = cluster.put("z", "v");
+        TestNode node = cluster.node(1);
+        cluster.cutOff(1);
+        node.loseAllThatIsUnflushed();
+        node.machine.setWallError(Duration.ofMinutes(-1));
+        startWithSlow(node, FIRST, false);
+
+        TimelinePort.Survey survey = cluster.await(node.ranges.timelines().survey(List.of()));
+
+        assertThat(survey.highest()).isGreaterThanOrEqualTo(confirmed);
+        assertThat(survey.fellows()).contains(4);
+    }
+
+    /** The first range's new half takes its right neighbour in. Returns that neighbour's id. */
+    private long splitAndMergeWithoutFlushing() {
+        cluster.change("", cluster.splitAt("t"));
+        long right = cluster.descriptor("z").id();
+        cluster.put("n", "left");
+        cluster.put("z", "right");
+        flushForTheLastTime();
+        cluster.change("", cluster.splitAt("m"));
+        cluster.change("n", new RangeChange.Merge(Key.of("t")));
+        cluster.run(500);
+        return right;
+    }
+
+    /** Leaves nodes 1 and 2 off. Only node 2's log has the write. */
+    private void writeToANewHalfAndRollNode1Back() {
+        flushForTheLastTime();
+        cluster.change("", cluster.splitAt("m"));
+        cluster.put("z", "old");
+        cluster.run(500);
+        cluster.cutOff(3);
+        TestNode node = cluster.node(1);
+        SimFolder oldLog = node.logFolder.copy();
+        MemoryDisk oldStore = node.storeDisk.copy();
+        cluster.put("z", "new");
+        node.losePower();
+        cluster.node(2).loseAllThatIsUnflushed();
+        node.logFolder = oldLog;
+        node.storeDisk = oldStore;
+        cluster.run(100);
+        cluster.heal();
+    }
+
+    private void flushForTheLastTime() {
+        cluster.run(5_000);
+        for (TestNode node : nodes) {
+            node.store.flush();
+            node.process.stall("flush", Duration.ofHours(1).toNanos());
+        }
+    }
+
+    private void restartAllWithSlow(long rangeId) {
+        nodes.forEach(TestNode::loseAllThatIsUnflushed);
+        nodes.forEach(node -> startWithSlow(node, rangeId, false));
+    }
+
+    private static void startWithSlow(TestNode node, long rangeId, boolean diskInDoubt) {
+        node.replayDelay = id -> id == rangeId ? REPLAY : Duration.ZERO;
+        node.start(List.of(), diskInDoubt);
+    }
+}
