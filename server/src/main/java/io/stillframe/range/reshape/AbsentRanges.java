@@ -42,7 +42,8 @@ public final class AbsentRanges {
         long id = message.rangeId();
         switch (message) {
             case ForRaft(long _, RaftMessage.Append append) -> {
-                if (!earlyProbes.keep(id, from, append)) {
+                // A copy that came just after the range's birth would erase its keys.
+                if (!earlyProbes.keep(id, from, append) && !(replay.isUnborn(id) && replay.isUnderWay())) {
                     messenger.send(from, new ForRaft(id, new RaftMessage.NeedsCopy(append.term(), Promises.NO_EPOCH)));
                 }
             }
