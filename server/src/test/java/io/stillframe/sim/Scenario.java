@@ -9,6 +9,7 @@ import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.Extra;
 import io.stillframe.sim.cluster.RecoveryScenario;
 import io.stillframe.sim.cluster.RepairScenario;
+import io.stillframe.sim.cluster.ReplayScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
 import java.util.Locale;
@@ -53,6 +54,8 @@ public enum Scenario {
     CROWDED,
     /** Whole nodes that all lose power, but for one that stays off or is beyond a partition. */
     OUTAGE,
+    /** Whole nodes that are all killed after splits and merges, and replay their ranges at different speeds. */
+    REPLAY,
     /** Two clusters that share one collection, under random commands. */
     COLLECTION;
 
@@ -90,6 +93,7 @@ public enum Scenario {
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
             case OUTAGE -> new OutageScenario(simulator).run();
+            case REPLAY -> new ReplayScenario(simulator).run();
             case REPAIR -> new RepairScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
             case ADDRESSES -> new AddressScenario(simulator).run();

@@ -12,9 +12,11 @@ import io.stillframe.wal.Wal;
 import io.stillframe.wal.WalOptions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,9 @@ public final class SimDisk implements NodeDisk {
 
     private final WalOptions logOptions;
     private final UnaryOperator<Store> wrapStore;
-    private final MemoryDisk data;
     private final Map<Item, byte[]> items = new EnumMap<>(Item.class);
+    private MemoryDisk data;
+    private @Nullable LongFunction<Duration> replayDelay;
     private boolean hasStore;
     private boolean copy;
     private boolean keepsMemo;
@@ -91,12 +94,20 @@ public final class SimDisk implements NodeDisk {
     /** The store keeps what is unflushed in the process's memory, and the log keeps it in the machine's. */
     public void onProcessEnded(boolean powerLost, RandomGenerator random) {
         store = null;
+        if (replayDelay != null) {
+            data = data.copy();
+        }
         data.crash(random);
         log.cancelPowerCut();
         if (powerLost) {
             log.losePower(random);
             memo = NO_MEMO;
         }
+    }
+
+    /** When the process ends, the store loses all that is unflushed. The next one replays each range after this delay. */
+    public void replayAllAtNextStart(LongFunction<Duration> delayOfRange) {
+        replayDelay = delayOfRange;
     }
 
     /** Hands a test the node's log, and the loop on which it may be used. */
@@ -176,6 +187,10 @@ public final class SimDisk implements NodeDisk {
     @Override
     public Wal openLog(Environment environment, Loop rangeLoop, Wal.Past past) throws IOException {
         Wal wal = Wal.open(environment, rangeLoop, log.mount(), logOptions, past);
+        if (replayDelay != null) {
+            wal = SlowReplay.wrap(wal, rangeLoop, replayDelay);
+            replayDelay = null;
+        }
         onLogOpened.accept(wal, rangeLoop);
         return wal;
     }

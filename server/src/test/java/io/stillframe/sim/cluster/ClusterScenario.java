@@ -1,7 +1,6 @@
 package io.stillframe.sim.cluster;
 
 import io.stillframe.meta.Admin;
-import io.stillframe.protocol.Key;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.Store;
 import java.time.Duration;
@@ -129,9 +128,7 @@ public final class ClusterScenario {
     }
 
     private void requireService() {
-        for (Key key : world.keys().all) {
-            terminal.await("a read of " + key, client -> client.get(key));
-        }
+        replicas.awaitReads();
         replicas.awaitAgreement();
     }
 }

@@ -249,7 +249,7 @@ final class Host implements NodeConfig.Listener {
                 List.of(),
                 world::destinationAt,
                 this,
-                false,
+                world.shape().nodes() == 1,
                 startedRelease));
         cluster = node.cluster();
         if (world.shape().has(Extra.REDIS)) {

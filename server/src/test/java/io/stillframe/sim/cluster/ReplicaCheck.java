@@ -31,6 +31,12 @@ final class ReplicaCheck {
         this.hosts = hosts;
     }
 
+    void awaitReads() {
+        for (Key key : world.keys().all) {
+            terminal.await("a read of " + key, client -> client.get(key));
+        }
+    }
+
     /** Replicas may still be moving, so only a fault that lasts counts. */
     void awaitAgreement() {
         for (int attempt = 1; ; attempt++) {

@@ -30,8 +30,11 @@ record World(
     }
 
     static World choose(Simulator simulator, Set<Extra> extras) {
+        return of(simulator, Shape.choose(simulator, extras));
+    }
+
+    static World of(Simulator simulator, Shape shape) {
         Ledger ledger = new Ledger();
-        Shape shape = Shape.choose(simulator, extras);
         return new World(
                 simulator,
                 shape,
