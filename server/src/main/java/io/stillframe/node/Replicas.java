@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Environment;
+import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Roster;
 import io.stillframe.range.RangeListener;
@@ -87,6 +88,8 @@ record Replicas(
         if (diskAge == DiskAge.OLD) {
             throw new DamagedLogException("it has lost its end, or gone back in time, since the node last ran");
         }
+        DiskUse disk = config.disk().use();
+        store.setDiskSpace(disk.spareBytes(), disk.nearlyFull());
         // On a range thread, so that nothing the control loop does can delay a heartbeat or an entry.
         PeerLinks links = new PeerLinks(environment, threads.first(), self, roster::addressOf);
         // But not those for copies, whose socket calls would take most of that loop's time. See
@@ -105,6 +108,7 @@ record Replicas(
                 peers,
                 courier,
                 diskAge != DiskAge.CURRENT,
+                disk.spareBytes(),
                 roster::hasReached,
                 listener));
         return new Replicas(

@@ -112,7 +112,7 @@ final class StoreSnapshot implements Store.Snapshot {
                 recent.rows().subMap(from, key).forEach(unlessDeleted);
                 from = key;
                 if (!recent.overrides(key)) {
-                    action.accept(key, EngineRows.rest(rows.value()));
+                    action.accept(key, rows.takeValue());
                 }
             }
         }

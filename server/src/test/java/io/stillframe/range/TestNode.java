@@ -84,6 +84,7 @@ final class TestNode implements RangeListener {
                     peers,
                     new TestCourier(loop, carrier),
                     diskInDoubt,
+                    Long.MAX_VALUE,
                     _ -> true,
                     this));
         } catch (IOException failure) {

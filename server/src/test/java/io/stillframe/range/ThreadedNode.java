@@ -57,6 +57,7 @@ final class ThreadedNode implements RangeListener, AutoCloseable {
                 peers,
                 new TestCourier(threads.loop(), _ -> new CompletableFuture<>()),
                 false,
+                Long.MAX_VALUE,
                 _ -> true,
                 this));
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hands one loop's committed entries to its store writer in bounded batches, taking the ranges in turn. A range whose next write
- * needs the disk is parked until {@link ColdKeys} has read for it.
+ * needs the disk is parked until {@link ColdKeys} has read for it. One that lacks {@link LogRoom} for it waits likewise.
  *
  * <p>An entry that changes the range, or needs more than the store, goes in a task of its own: a merge needs the right
  * half idle, a parcel its file, and a very large write a thread. Only that range waits for it.
@@ -44,6 +44,8 @@ public final class Applier {
     private static final Knob BATCHES_IN_FLIGHT_MAX = Knob.limit("batches in flight", 2);
 
     private static final Knob FALLEN_BEHIND = Knob.time("fallen behind", Duration.ofSeconds(3), Duration.ofMillis(50));
+
+    private static final Duration ROOM_PAUSE = Duration.ofMillis(100);
 
     /** Hears of results, and of an entry that this node cannot apply. */
     public interface Listener {
@@ -81,6 +83,7 @@ public final class Applier {
     private final ReplicaTable replicas;
     private final Store store;
     private final StoreWriter writer;
+    private final LogRoom room;
     private final RangeLoop loop;
     private final ReplicaScheduler scheduler;
     private final ApplyMeter meter;
@@ -99,6 +102,7 @@ public final class Applier {
             ReplicaTable replicas,
             Store store,
             StoreWriter writer,
+            LogRoom room,
             RangeLoop loop,
             LargeWrites largeWrites,
             ApplyMeter meter,
@@ -110,6 +114,7 @@ public final class Applier {
         this.replicas = replicas;
         this.store = store;
         this.writer = writer;
+        this.room = room;
         this.loop = loop;
         this.scheduler = loop.scheduler();
         this.writerBusy = new Stopwatch(node.loop());
@@ -179,9 +184,9 @@ public final class Applier {
         batchesInFlight++;
         writerBusy.start();
         if (batch.concernsNode) {
-            writer.call(stored -> stored.apply(batch.tasks), results -> onApplied(batch, results));
+            writer.call(stored -> stored.apply(batch.tasks, room::tryRewrite), results -> onApplied(batch, results));
         } else {
-            writer.apply(loop, batch.tasks, results -> onApplied(batch, results));
+            writer.apply(loop, batch.tasks, room, results -> onApplied(batch, results));
         }
         batch.replicas.forEach(this::enqueue);
     }
@@ -299,6 +304,7 @@ public final class Applier {
         }
         for (int i = 0; i < results.size(); i++) {
             parkIfCold(batch.replicas.get(i), batch.tasks.get(i), results.get(i));
+            parkIfLacking(batch.replicas.get(i), results.get(i));
         }
         dispatch();
         for (int i = 0; i < results.size(); i++) {
@@ -322,6 +328,26 @@ public final class Applier {
                     scheduler.requestRound();
                 },
                 found -> stall(replica, found));
+    }
+
+    private void parkIfLacking(Replica replica, Applied result) {
+        if (result.lackedBytes() > 0) {
+            replica.hold();
+            // A later task of the replica's may still be with the writer, which will do nothing with it.
+            writer.run(_ -> {}, () -> loop.strand().execute(() -> resumeWithRoom(replica, result)));
+        }
+    }
+
+    private void resumeWithRoom(Replica replica, Applied stopped) {
+        if (scheduler.isStopped() || replica.isGone()) {
+            return;
+        }
+        if (room.mayRewrite(stopped.lackedBytes())) {
+            replica.onDispatched(stopped.position().index());
+            replica.resume();
+        } else {
+            loop.strand().schedule(ROOM_PAUSE, () -> resumeWithRoom(replica, stopped));
+        }
     }
 
     /** A task of the replica's may still be with the writer, which will do nothing with it. */

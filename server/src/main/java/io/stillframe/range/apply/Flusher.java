@@ -46,7 +46,7 @@ public final class Flusher {
     private final Executor worker;
     private List<Runnable> waiting = new ArrayList<>();
     private boolean flushing;
-    private long flushedBytes;
+    private LogRoom.Mark flushed = LogRoom.Mark.START;
     private long flushedNanos;
     private long checkpointNanos;
 
@@ -76,7 +76,7 @@ public final class Flusher {
     }
 
     public void tick() {
-        long unflushedBytes = wal.writtenBytes() - flushedBytes;
+        long unflushedBytes = room.written().bytes() - flushed.bytes();
         boolean old = unflushedBytes > 0 && node.loop().nanoTime() - flushedNanos > node.valueOf(UNFLUSHED_MAX);
         boolean large = unflushedBytes > Math.min(node.valueOf(UNFLUSHED_BYTES_MAX), room.flushAfterBytes());
         if (!flushing && (old || large || !waiting.isEmpty())) {
@@ -86,7 +86,7 @@ public final class Flusher {
 
     private void flush() {
         flushing = true;
-        flushedBytes = wal.writtenBytes();
+        flushed = room.written();
         flushedNanos = node.loop().nanoTime();
         List<Runnable> tasks = waiting;
         waiting = new ArrayList<>();
@@ -101,7 +101,7 @@ public final class Flusher {
 
     private void onFlushed(List<Mark> marks, List<Runnable> tasks) {
         flushing = false;
-        room.onFlushed(flushedBytes);
+        room.onFlushed(flushed);
         if (scheduler.isStopped()) {
             return;
         }

@@ -3,12 +3,17 @@ package io.stillframe.range.apply;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftLog;
 import io.stillframe.raft.RaftMessage;
+import io.stillframe.range.state.WriteCost;
 import io.stillframe.wal.Wal;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Keeps what the log has accepted within what the disk can still store. A leader refuses writes when its own disk is
- * full, but other nodes' ranges go on writing to their follower here. So it falls behind, as if it were down, and
- * catches up once there is room. See {@code journal/full-disks.md}.
+ * Keeps what the log has accepted within what the disk can still store. An entry costs its bytes, and the stored values that it
+ * {@linkplain WriteCost#rewrittenBytes writes again}.
+ *
+ * <p>A leader logs a write only once its disk has room for it, and refuses writes when that is full. But other nodes' ranges go
+ * on writing to their follower here. So it falls behind, as if it were down, and catches up once there is room. An entry that is
+ * committed all the same waits to be applied. See {@code journal/full-disks.md}.
  */
 public final class LogRoom {
     /** Compactions get half of the spare space, and an entry is stored twice: in the log, and in the store. */
@@ -18,19 +23,97 @@ public final class LogRoom {
 
     private static final long KEPT_BYTES_MAX = 8L << 30;
 
-    private final Wal wal;
-    private volatile long spareBytes = Long.MAX_VALUE;
-    private volatile boolean full;
-    private long flushedThroughBytes;
+    /** With this much to spare, the writes between two measurements cannot use it up with what they bring. */
+    private static final long AMPLE_BYTES = 16L << 30;
 
-    public LogRoom(Wal wal) {
-        this.wal = wal;
+    /** Rewrites may take this much of the floor, so that one of a small value does not keep a range from being read. */
+    private static final long GRACE_BYTES = 1 << 20;
+
+    private final Wal wal;
+    private volatile long spareBytes;
+    private volatile boolean full;
+
+    private final AtomicLong rewrittenBytes = new AtomicLong();
+
+    /** The most that this node's leaders' entries, which have not been applied yet, will write again. */
+    private final AtomicLong promisedBytes = new AtomicLong();
+
+    private volatile Mark flushed = Mark.START;
+
+    /** What had been flushed at the last measurement's end, and so before the next one's start. */
+    private Mark beingMeasured = Mark.START;
+
+    /** The spare bytes are known to take account of this much. */
+    private volatile Mark measured = Mark.START;
+
+    private long graceBytes = GRACE_BYTES;
+
+    /** How much the node has written since its start. */
+    record Mark(long loggedBytes, long rewrittenBytes) {
+        static final Mark START = new Mark(0, 0);
+
+        long bytes() {
+            return loggedBytes + rewrittenBytes;
+        }
     }
 
-    /** Any thread. */
-    public void setDiskSpace(long newSpareBytes, boolean isFull) {
+    public LogRoom(Wal wal, long spareBytes) {
+        this.wal = wal;
+        this.spareBytes = spareBytes;
+    }
+
+    /** Any thread. Each measurement begins after the one before it has been given here. */
+    public synchronized void setDiskSpace(long newSpareBytes, boolean isFull) {
         spareBytes = newSpareBytes;
         full = isFull;
+        measured = beingMeasured;
+        beingMeasured = flushed;
+        graceBytes = isFull ? graceBytes : GRACE_BYTES;
+    }
+
+    /** Any thread. Whether a leader may log the write now. Its own size does not count, so a large one cannot starve. */
+    public boolean admits(WriteCost cost) {
+        if (!cost.addsValues() || (cost.rewrittenBytes() == 0 && spareBytes >= AMPLE_BYTES)) {
+            return true;
+        }
+        return promisedBytes.get() + written().bytes() - measured.bytes() < unflushedBytesMax();
+    }
+
+    /** Any thread. Keeps room for a write that is being logged, until it is {@linkplain #release released}. */
+    public void promise(WriteCost cost) {
+        if (cost.rewrittenBytes() > 0) {
+            promisedBytes.addAndGet(cost.rewrittenBytes());
+        }
+    }
+
+    public void release(WriteCost cost) {
+        if (cost.rewrittenBytes() > 0) {
+            promisedBytes.addAndGet(-cost.rewrittenBytes());
+        }
+    }
+
+    /** Any thread. Counts stored values that an entry is about to write again, unless it must wait for room. */
+    public synchronized boolean tryRewrite(long bytes) {
+        if (!mayRewrite(bytes)) {
+            return false;
+        }
+        graceBytes -= fits(bytes) ? 0 : bytes;
+        rewrittenBytes.addAndGet(bytes);
+        return true;
+    }
+
+    synchronized boolean mayRewrite(long bytes) {
+        return fits(bytes) || bytes <= graceBytes;
+    }
+
+    /** One at a time may also take the compactions' half. */
+    private boolean fits(long bytes) {
+        long unmeasured = rewrittenBytes.get() - measured.rewrittenBytes();
+        return unmeasured + bytes <= (unmeasured == 0 ? spareBytes : spareBytes / 2);
+    }
+
+    Mark written() {
+        return new Mark(wal.writtenBytes(), rewrittenBytes.get());
     }
 
     /** Whether the disk takes nothing that can wait, such as a copy. */
@@ -48,9 +131,9 @@ public final class LogRoom {
         return Math.max(FLUSH_BYTES_MIN, unflushedBytesMax() / 2);
     }
 
-    /** The store has what the log had when it had written this much. */
-    void onFlushed(long writtenBytes) {
-        flushedThroughBytes = writtenBytes;
+    /** The store has flushed what had been written by then. */
+    void onFlushed(Mark written) {
+        flushed = written;
     }
 
     /**
@@ -58,7 +141,7 @@ public final class LogRoom {
      * shows the log to be behind does not, since the answer would only have the same entries sent again.
      */
     public boolean turnsAway(RaftMessage.Append append, RaftLog log) {
-        return wal.writtenBytes() - flushedThroughBytes >= unflushedBytesMax()
+        return written().bytes() - flushed.bytes() >= unflushedBytesMax()
                 && (append.previousIndex() > log.lastIndex()
                         || append.entries().stream().anyMatch(entry -> entry.kind() == Entry.Kind.DATA));
     }

@@ -2,6 +2,7 @@ package io.stillframe.range.apply;
 
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.RangeLoop;
+import io.stillframe.range.state.Anchors;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.ApplyTask;
 import io.stillframe.range.state.RangeShape;
@@ -44,17 +45,22 @@ public final class StoreWriter {
      * Applies one loop's entries, beside those of other loops. The results go to that loop, or to the node's if a range
      * has a new shape. So all loops together hear of them in an order in which one writer could have done the work.
      */
-    void apply(RangeLoop loop, List<ApplyTask> tasks, Consumer<List<Applied>> then) {
+    void apply(RangeLoop loop, List<ApplyTask> tasks, LogRoom room, Consumer<List<Applied>> then) {
         strands.get(loop.number()).execute(() -> {
             List<RangeShape> before = new ArrayList<>(tasks.size());
             tasks.forEach(task -> before.add(task.state().shape()));
-            List<Applied> results = stored.apply(tasks);
+            List<Applied> results = stored.apply(tasks, room::tryRewrite);
             boolean reshaped = false;
             for (int i = 0; i < results.size(); i++) {
                 reshaped |= results.get(i).shape() != before.get(i);
             }
             (reshaped ? node.loop() : loop.strand()).execute(() -> then.accept(results));
         });
+    }
+
+    /** Any thread. */
+    public Anchors newAnchors() {
+        return stored.newAnchors();
     }
 
     /** No range with a higher id has a tombstone in the store. */

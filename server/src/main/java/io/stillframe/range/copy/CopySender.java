@@ -224,7 +224,7 @@ public final class CopySender {
         void start() {
             open.put(id, this);
             RangeState state = wish.replica().state();
-            writer.call(_ -> CopySource.ofPresent(id, state, store), opened -> {
+            writer.call(_ -> CopySource.ofPresent(id, state, store, writer.newAnchors()), opened -> {
                 source = opened;
                 if (scheduler.isStopped()) {
                     opened.close();
@@ -268,7 +268,8 @@ public final class CopySender {
         /** Runs off the loop. */
         private Optional<CopySource> open(Baseline baseline) {
             try {
-                return damage.read(() -> Optional.ofNullable(CopySource.ofBaseline(id, wish.replica().id, baseline)));
+                return damage.read(() -> Optional.ofNullable(
+                        CopySource.ofBaseline(id, wish.replica().id, baseline, writer.newAnchors())));
             } catch (DamagedStoreException _) {
                 return Optional.empty();
             }
@@ -282,7 +283,7 @@ public final class CopySender {
         }
 
         private void offer() {
-            if (!suitsTarget(requireNonNull(source).range)) {
+            if (!suitsTarget(requireNonNull(source).range) || !source.suitsEveryNode) {
                 end(0);
                 return;
             }

@@ -9,6 +9,7 @@ import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
 import io.stillframe.range.peer.PeerMessage.CopyReceipts;
 import io.stillframe.range.peer.PeerMessage.CopyStep;
+import io.stillframe.range.state.Anchors;
 import io.stillframe.range.state.MetaRows;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
@@ -37,6 +38,10 @@ final class CopySource implements AutoCloseable {
     final RangeDescriptor range;
     final long index;
     final CopyOffer offer;
+
+    /** If not, the copy waits until the range's transactions, or the upgrade, have ended. */
+    final boolean suitsEveryNode;
+
     private final Store.Snapshot snapshot;
     private final Runnable release;
     private final Deque<byte[]> receipts = new ArrayDeque<>();
@@ -46,26 +51,27 @@ final class CopySource implements AutoCloseable {
     private boolean closed;
 
     /** Runs on the writer, between batches, so that the state and the snapshot agree. */
-    static CopySource ofPresent(long copyId, RangeState state, Store store) {
+    static CopySource ofPresent(long copyId, RangeState state, Store store, Anchors anchors) {
         Store.Snapshot snapshot = store.snapshot();
-        return new CopySource(copyId, state, snapshot, snapshot::close);
+        return new CopySource(copyId, state, snapshot, snapshot::close, anchors);
     }
 
     /** Runs off the loop. Null if the snapshot lacks that state; otherwise closing the source releases the baseline's pin. */
-    static @Nullable CopySource ofBaseline(long copyId, long rangeId, Baseline baseline) {
+    static @Nullable CopySource ofBaseline(long copyId, long rangeId, Baseline baseline, Anchors anchors) {
         RangeState state = RangeStore.stateIn(baseline.pin().snapshot, rangeId);
         return state != null && state.applied().index() == baseline.index()
-                ? new CopySource(copyId, state, baseline.pin().snapshot, baseline.pin()::release)
+                ? new CopySource(copyId, state, baseline.pin().snapshot, baseline.pin()::release, anchors)
                 : null;
     }
 
-    private CopySource(long copyId, RangeState state, Store.Snapshot snapshot, Runnable release) {
+    private CopySource(long copyId, RangeState state, Store.Snapshot snapshot, Runnable release, Anchors anchors) {
         this.range = state.shape().descriptor();
         this.index = state.applied().index();
         this.snapshot = snapshot;
         this.release = release;
         this.offer = new CopyOffer(range.id(), copyId, state.encodeOffer(), snapshot.gcThreshold());
-        byte[] all = state.encodeReceipts();
+        byte[] all = state.encodeReceipts(anchors);
+        this.suitsEveryNode = anchors.suitEveryNode();
         for (int at = 0; at < all.length; at += PART.scannedBytes()) {
             receipts.add(Arrays.copyOfRange(all, at, Math.min(all.length, at + PART.scannedBytes())));
         }

@@ -14,6 +14,10 @@ public record Decision(TryId id, Key anchor, long commit, List<Span> parts) {
     private static final int OVERHEAD_BYTES = 192;
 
     long heapBytes() {
+        return heapBytes(anchor, parts);
+    }
+
+    public static long heapBytes(Key anchor, List<Span> parts) {
         long bytes = (long) OVERHEAD_BYTES + anchor.length();
         for (Span part : parts) {
             bytes += (long) OVERHEAD_BYTES + part.start().length() + part.end().length();

@@ -17,7 +17,7 @@ public final class HeldKeys {
     /** The floor of a key that no transaction is about to change. */
     public static final long NO_FLOOR = Long.MAX_VALUE;
 
-    public static final HeldKeys NONE = new HeldKeys(Map.of(), List.of(), NO_FLOOR, NO_FLOOR, 0);
+    public static final HeldKeys NONE = new HeldKeys(Map.of(), Map.of(), List.of(), NO_FLOOR, NO_FLOOR, 0);
 
     /** The answer to an entry or a read that meets a hold. Its leader tries again, so no client gets it. */
     public static final Response.Failure REFUSAL =
@@ -26,13 +26,21 @@ public final class HeldKeys {
     record Held(Access access, long floor) {}
 
     private final Map<Key, Held> keys;
+    private final Map<TryId, Holds.OfTry> tries;
     private final List<Hold> onSpans;
     private final long floor;
     private final long oldest;
     private final long heapBytes;
 
-    HeldKeys(Map<Key, Held> keys, List<Hold> onSpans, long floor, long oldest, long heapBytes) {
+    HeldKeys(
+            Map<Key, Held> keys,
+            Map<TryId, Holds.OfTry> tries,
+            List<Hold> onSpans,
+            long floor,
+            long oldest,
+            long heapBytes) {
         this.keys = keys;
+        this.tries = tries;
         this.onSpans = onSpans;
         this.floor = floor;
         this.oldest = oldest;
@@ -78,6 +86,12 @@ public final class HeldKeys {
     /** The timestamp of the oldest hold or decision. */
     public long oldest() {
         return oldest;
+    }
+
+    /** Those of one undecided try. */
+    public long heapBytesOf(TryId id) {
+        Holds.OfTry own = tries.get(id);
+        return own == null ? 0 : own.heapBytes.get();
     }
 
     public long heapBytes() {

@@ -96,11 +96,19 @@ public final class Hold {
         return span != null && span.contains(written) && !id.equals(writer);
     }
 
+    /** Without its value, and without the anchor, which all of a try's keys share. */
+    public static long heapBytesOfKey(Key key) {
+        return (long) OVERHEAD_BYTES + key.length();
+    }
+
+    /** Its start counts twice, as it is saved. */
+    public static long heapBytesOfSpan(Key anchor, Key start, int endBytes) {
+        return heapBytesOfKey(start) + start.length() + endBytes + anchor.length();
+    }
+
     long heapBytes() {
-        return (long) OVERHEAD_BYTES
-                + key.length()
-                + anchor.length()
-                + (span == null ? 0 : span.end().length())
-                + (value == null ? 0 : value.length);
+        return span == null
+                ? heapBytesOfKey(key) + (value == null ? 0 : value.length)
+                : heapBytesOfSpan(anchor, key, span.end().length());
     }
 }

@@ -16,11 +16,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -28,8 +28,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's holds and decisions. */
 public final class Holds {
+    /** The holds of an undecided try. Other threads read only its bytes. */
+    static final class OfTry {
+        private final List<Hold> holds = new ArrayList<>(1);
+        private final int sharedAnchorBytes;
+        final AtomicLong heapBytes = new AtomicLong();
+
+        private OfTry(Hold first) {
+            sharedAnchorBytes = first.span == null ? first.anchor.length() : 0;
+        }
+    }
+
     private final Map<Key, KeyHolds> byKey = new HashMap<>();
-    private final Map<TryId, List<Hold>> undecided = new HashMap<>();
+    private final Map<TryId, OfTry> undecided = new ConcurrentHashMap<>();
     private final Set<Hold> onSpans = new LinkedHashSet<>();
     private final SequencedSet<Hold> oldestFirst = new LinkedHashSet<>();
     private final SequencedMap<TryId, Decision> decisions = new LinkedHashMap<>();
@@ -60,8 +71,8 @@ public final class Holds {
     }
 
     public boolean isAnyHeldBy(TryId id, Set<Key> keys) {
-        List<Hold> own = undecided.get(id);
-        return own != null && own.stream().anyMatch(hold -> keys.contains(hold.key));
+        OfTry own = undecided.get(id);
+        return own != null && own.holds.stream().anyMatch(hold -> keys.contains(hold.key));
     }
 
     /** Whether a write may be evaluated on the stored versions, as if its keys were free. Only its sums may then be off. */
@@ -90,11 +101,15 @@ public final class Holds {
         } else {
             onSpans.add(hold);
         }
+        long bytes = hold.heapBytes();
         if (!hold.committed) {
-            undecided.computeIfAbsent(hold.id, _ -> new ArrayList<>(1)).add(hold);
+            OfTry own = undecided.computeIfAbsent(hold.id, _ -> new OfTry(hold));
+            bytes += own.holds.isEmpty() ? own.sharedAnchorBytes : 0;
+            own.holds.add(hold);
+            own.heapBytes.addAndGet(bytes);
         }
         oldestFirst.add(hold);
-        heapBytes += hold.heapBytes();
+        heapBytes += bytes;
     }
 
     /**
@@ -102,7 +117,12 @@ public final class Holds {
      * late duplicate, and is dropped as an aborted one is.
      */
     public void resolve(TryId id, long commit, Consumer<Version> put) {
-        for (Hold hold : Objects.requireNonNullElse(undecided.remove(id), List.<Hold>of())) {
+        OfTry own = undecided.remove(id);
+        if (own == null) {
+            return;
+        }
+        heapBytes -= own.sharedAnchorBytes;
+        for (Hold hold : own.holds) {
             if (hold.span != null) {
                 remove(onSpans, hold);
                 continue;
@@ -121,7 +141,8 @@ public final class Holds {
 
     /** Notes that a try cannot commit at or below the floor, and gives out the versions that are then due. */
     public void raise(TryId id, long floor, Consumer<Version> put) {
-        for (Hold hold : undecided.getOrDefault(id, List.of())) {
+        OfTry own = undecided.get(id);
+        for (Hold hold : own == null ? List.<Hold>of() : own.holds) {
             hold.floor = Math.max(hold.floor, floor);
             if (hold.span == null) {
                 writeDue(holdsOn(hold.key), put);
@@ -244,6 +265,7 @@ public final class Holds {
                 ? HeldKeys.NONE
                 : new HeldKeys(
                         published,
+                        undecided,
                         onSpans.isEmpty() ? List.of() : List.copyOf(onSpans),
                         lowestFloor(),
                         oldest,

@@ -137,6 +137,7 @@ final class LoopParts implements Replica.Events {
                 replicas,
                 shared.store,
                 writer,
+                shared.room,
                 own,
                 largeWrites,
                 applyMeter,

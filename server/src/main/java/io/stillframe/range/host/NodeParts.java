@@ -63,6 +63,6 @@ final class NodeParts {
             // Nothing is lost, but the disk is suspect, so the node is rebuilt in its turn.
             damage.noted(new DamagedStoreException("in its log, " + inTheLog, null));
         }
-        room = new LogRoom(wal);
+        room = new LogRoom(wal, config.spareBytes());
     }
 }

@@ -13,6 +13,7 @@ import java.util.function.IntPredicate;
  *
  * @param threads with the loop on which the log was opened
  * @param diskInDoubt whether the disk may be older than the one that the node last ran on
+ * @param spareBytes of the disk, within which the replay must stay until that is measured again
  * @param reachedReleases whether every node runs a release or a later one; any thread may ask
  */
 public record RangeHostConfig(
@@ -24,6 +25,7 @@ public record RangeHostConfig(
         Peers peers,
         Courier courier,
         boolean diskInDoubt,
+        long spareBytes,
         IntPredicate reachedReleases,
         RangeListener listener) {
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param born the right half, if the last entry was a split
  * @param tombstoneOfBorn exists if the right half has already been on this node and left it
  * @param coldKeys if any, the next entry reads keys that are not in memory, and was not applied
+ * @param lackedBytes if not 0, the next entry would write this much again, for which the disk had no room, and was not applied
  */
 public record Applied(
         RangeShape shape,
@@ -23,7 +24,8 @@ public record Applied(
         @Nullable RangeState born,
         Tombstone tombstoneOfBorn,
         HeldKeys heldKeys,
-        List<Key> coldKeys) {
+        List<Key> coldKeys,
+        long lackedBytes) {
 
     Applied(
             RangeShape shape,
@@ -31,11 +33,12 @@ public record Applied(
             List<Response> outcomes,
             long[] hashes,
             @Nullable RangeState born,
-            List<Key> coldKeys) {
-        this(shape, position, outcomes, hashes, born, Tombstone.NONE, HeldKeys.NONE, coldKeys);
+            List<Key> coldKeys,
+            long lackedBytes) {
+        this(shape, position, outcomes, hashes, born, Tombstone.NONE, HeldKeys.NONE, coldKeys, lackedBytes);
     }
 
     Applied with(Tombstone tombstone, HeldKeys held) {
-        return new Applied(shape, position, outcomes, hashes, born, tombstone, held, coldKeys);
+        return new Applied(shape, position, outcomes, hashes, born, tombstone, held, coldKeys, lackedBytes);
     }
 }

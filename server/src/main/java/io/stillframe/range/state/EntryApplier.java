@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +48,9 @@ final class EntryApplier {
     private final Store.Batch batch;
     private final JournalPage journal;
     private final ReplyRoom replies;
+    private final LongPredicate diskRoom;
     private final Function<Key, Version> latest = this::latest;
+    private final ToIntFunction<Key> storedBytes = key -> latest(key).logicalBytes();
     private final Consumer<Version> put = this::put;
     private final TransactionApplier transactions;
     private RunningHash effects;
@@ -56,12 +60,13 @@ final class EntryApplier {
     /** What was last found for the entry in hand. Each look at the cache is a copy, and most writes read one key. */
     private @Nullable Version lastFound;
 
-    EntryApplier(ApplyTask task, Store.Batch batch, JournalPage journal, ReplyRoom replies) {
+    EntryApplier(ApplyTask task, Store.Batch batch, JournalPage journal, ReplyRoom replies, LongPredicate diskRoom) {
         this.task = task;
         this.state = task.state();
         this.batch = batch;
         this.journal = journal;
         this.replies = replies;
+        this.diskRoom = diskRoom;
         this.effects = new RunningHash(state.hash);
         this.transactions = new TransactionApplier(state, journal, this::evaluate, this::tryOut, put);
     }
@@ -72,13 +77,16 @@ final class EntryApplier {
         long[] hashes = new long[entries.size()];
         if (state.parked && entries.getFirst().index() > state.applied.index() + 1) {
             // This task was on its way when the one before it stopped. Its entries will be handed over again.
-            return new Applied(state.shape, state.applied, outcomes, hashes, null, List.of());
+            return new Applied(state.shape, state.applied, outcomes, hashes, null, List.of(), 0);
         }
+        long lackedBytes = 0;
         for (Entry entry : entries) {
             check(entry.index() == state.applied.index() + 1, "entries are applied in order");
             check(entry.timestamp() > state.applied.timestamp(), "timestamps rise in log order");
             LogCommand command = commandIn(entry);
-            state.parked = task.large() == null && !areAtHand(keysRead(command));
+            boolean cold = task.large() == null && !areAtHand(keysRead(command));
+            lackedBytes = cold ? 0 : takeDiskRoom(command);
+            state.parked = cold || lackedBytes > 0;
             if (state.parked) {
                 break;
             }
@@ -89,8 +97,18 @@ final class EntryApplier {
         }
         // A frozen range's later entries may be stamped long after the merge that takes its receipts.
         state.sweep(state.shape.sealedAt(state.applied));
-        List<Key> coldKeys = state.parked ? coldKeysOf(entries.subList(outcomes.size(), entries.size())) : List.of();
-        return new Applied(state.shape, state.applied, outcomes, hashes, born, coldKeys);
+        List<Key> coldKeys = state.parked && lackedBytes == 0
+                ? coldKeysOf(entries.subList(outcomes.size(), entries.size()))
+                : List.of();
+        return new Applied(state.shape, state.applied, outcomes, hashes, born, coldKeys, lackedBytes);
+    }
+
+    /** Returns 0, or the bytes for which there is no room. That decides only when the entry is applied, never what it does. */
+    private long takeDiskRoom(@Nullable LogCommand command) {
+        LargeWrite large = task.large();
+        WriteCost cost = large == null ? WriteCost.of(command, storedBytes) : large.cost;
+        long bytes = cost.rewrittenBytes();
+        return bytes == 0 || diskRoom.test(bytes) ? 0 : bytes;
     }
 
     private Response applyAndHash(Entry entry, @Nullable LogCommand command) {

@@ -26,6 +26,12 @@ final class FieldReader {
         return new FieldReader(in, bytes.length);
     }
 
+    /** The fields behind a length, which are not copied. */
+    static FieldReader ofSized(ByteReader in) {
+        int length = in.readInt();
+        return new FieldReader(in, in.copy().skip(length) + length);
+    }
+
     /** A single field, with other bytes behind it. */
     static FieldReader ofOne(ByteReader in) {
         FieldReader one = new FieldReader(in, Integer.MAX_VALUE);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ final class Journal {
     private final ReceiptMemory memory;
 
     private final int writers;
+    private final Supplier<Anchors> newAnchors;
     private long commits;
 
     /** A page's number is the count of bytes in all pages before it. */
@@ -64,7 +66,8 @@ final class Journal {
     /** For each range with unsaved changes, the first page that has some; oldest first. */
     private final SequencedMap<RangeState, Long> unsavedSince = new LinkedHashMap<>();
 
-    Journal(Store store, Tuning tuning, long receiptBytesMax, int writers) {
+    Journal(Store store, Tuning tuning, long receiptBytesMax, int writers, Supplier<Anchors> newAnchors) {
+        this.newAnchors = newAnchors;
         this.writers = writers;
         this.store = store;
         this.tuning = tuning;
@@ -137,7 +140,7 @@ final class Journal {
                     .filter(Journal::isFree)
                     .limit(tuning.valueOf(SAVES_PER_BATCH_MAX))
                     .toList()
-                    .forEach(state -> write(state, state.encode(), batch));
+                    .forEach(state -> write(state, state.encode(newAnchors.get()), batch));
         }
     }
 
@@ -187,7 +190,7 @@ final class Journal {
                                     new ByteReader(in.readBytes()), PositionalStates::readFlatSessions));
                 case POSITIONAL_FORMAT ->
                     new Saved(in.readVarint(), RangeState.decode(LogForm.POSITIONAL, in.readBytes()));
-                case TAGGED_FORMAT -> new Saved(in.readVarint(), RangeState.decode(LogForm.TAGGED, in.readBytes()));
+                case TAGGED_FORMAT -> new Saved(in.readVarint(), TaggedStates.readState(FieldReader.ofSized(in)));
                 default -> throw ByteReader.malformed("a range was saved by a newer Stillframe; upgrade this node");
             };
             saved.state.savedBytes = row.length;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one batch adds to the {@link Journal}. Its writer fills it without a lock, and it gets its number at the commit. */
@@ -42,11 +43,15 @@ final class JournalPage {
     final List<Change> changes = new ArrayList<>();
     private final ByteWriter page;
     private final FieldWriter pageFields;
+    private final Supplier<Anchors> newAnchors;
+    private final Anchors pageAnchors;
 
     /** What the batch has taken of the heap, beside its page. */
     private long batchBytes;
 
-    JournalPage(int expectedBytes) {
+    JournalPage(int expectedBytes, Supplier<Anchors> newAnchors) {
+        this.newAnchors = newAnchors;
+        pageAnchors = newAnchors.get();
         page = new ByteWriter(expectedBytes);
         pageFields = new FieldWriter(page);
     }
@@ -65,7 +70,7 @@ final class JournalPage {
     void addHold(RangeState state, Hold hold, long base) {
         page.writeByte(TAGGED).writeVarint(state.shape.id());
         int start = pageFields.begin(NEW_HOLDS);
-        TaggedTransactions.writeHold(pageFields, hold, base);
+        TaggedTransactions.writeHold(pageFields, hold, base, pageAnchors);
         pageFields.end(start);
     }
 
@@ -99,7 +104,7 @@ final class JournalPage {
 
     /** Saves a whole state, which must not change again in this batch. It outdates this page too. */
     void save(RangeState state) {
-        byte[] encoded = state.encode();
+        byte[] encoded = state.encode(newAnchors.get());
         batchBytes += encoded.length;
         changes.add(new Saved(state, encoded));
     }
@@ -124,6 +129,7 @@ final class JournalPage {
     /** Replays a page on the states that the function gives for ranges' ids, and tells of each whose position it moves. */
     static void replay(byte[] row, LongFunction<@Nullable RangeState> states, Consumer<RangeState> onMoved) {
         ByteReader in = new ByteReader(row);
+        Anchors anchors = Anchors.repeated();
         while (in.hasMore()) {
             int kind = in.readByte();
             long id = in.readVarint();
@@ -142,7 +148,7 @@ final class JournalPage {
                         case RECEIPT -> replay(state, TaggedReceipts.readReceipt(field.fields()));
                         case NEW_HOLDS ->
                             TaggedTransactions.readInto(
-                                    state == null ? new Holds() : state.openHolds(), field.fields());
+                                    state == null ? new Holds() : state.openHolds(), field.fields(), anchors);
                         case HOLDS_ENTRY -> {
                             byte[] payload = field.bytes();
                             if (state != null) {

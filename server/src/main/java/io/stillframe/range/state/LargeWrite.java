@@ -10,8 +10,10 @@ import io.stillframe.storage.Store;
 public final class LargeWrite {
     final LogCommand.OfWrite command;
     final Trial trial;
+    final WriteCost cost;
 
-    private LargeWrite(LogCommand.OfWrite command, Trial trial) {
+    private LargeWrite(LogCommand.OfWrite command, Trial trial, WriteCost cost) {
+        this.cost = cost;
         this.command = command;
         this.trial = trial;
     }
@@ -23,6 +25,9 @@ public final class LargeWrite {
     /** The store must hold all earlier entries of the range, and take no later one until this has been applied. */
     public static LargeWrite evaluate(Entry entry, Store store) {
         LogCommand.OfWrite command = (LogCommand.OfWrite) LogCommand.decode(entry.payload());
-        return new LargeWrite(command, WriteEvaluator.tryOut(command.write(), entry.timestamp(), store::latest));
+        return new LargeWrite(
+                command,
+                WriteEvaluator.tryOut(command.write(), entry.timestamp(), store::latest),
+                WriteCost.of(command, key -> store.latest(key).logicalBytes()));
     }
 }

@@ -78,7 +78,8 @@ public final class RangeState {
     /** All but its receipts and holds, which follow by {@link #encodeReceipts}. */
     public byte[] encodeOffer() {
         ByteWriter out = new ByteWriter(256);
-        return write(form == LogForm.TAGGED ? out.writeByte(TAGGED_OFFER) : out, new Sessions(), null);
+        return write(
+                form == LogForm.TAGGED ? out.writeByte(TAGGED_OFFER) : out, new Sessions(), null, Anchors.repeated());
     }
 
     /** A sender of 0.6.0 that does not know its peers' releases yet puts a flat list of receipts in its offer. */
@@ -104,13 +105,17 @@ public final class RangeState {
         return state.encodeOffer();
     }
 
+    byte[] encodeReceipts() {
+        return encodeReceipts(Anchors.repeated());
+    }
+
     /** Empty if there are none. */
-    public byte[] encodeReceipts() {
+    public byte[] encodeReceipts(Anchors anchors) {
         Sessions all = peekAtSessions();
         ByteWriter out = new ByteWriter(256);
         if (form == LogForm.TAGGED) {
             TaggedReceipts.writeSessions(new FieldWriter(out), all);
-            TaggedStates.writeHolds(new FieldWriter(out), holds);
+            TaggedStates.writeHolds(new FieldWriter(out), holds, anchors);
         } else if (!all.isEmpty()) {
             PositionalStates.writeSessions(out, all);
         }
@@ -124,7 +129,7 @@ public final class RangeState {
                 FieldReader in = FieldReader.of(bytes, 0);
                 yield TaggedReceipts.readSessions(in, () -> {
                     if (in.number() == TaggedStates.HOLDS) {
-                        TaggedTransactions.readInto(openHolds(), in.fields());
+                        TaggedTransactions.readInto(openHolds(), in.fields(), Anchors.repeated());
                     } else {
                         in.skip();
                     }
@@ -134,7 +139,11 @@ public final class RangeState {
     }
 
     byte[] encode() {
-        return write(new ByteWriter(256), peekAtSessions(), holds);
+        return encode(Anchors.repeated());
+    }
+
+    byte[] encode(Anchors anchors) {
+        return write(new ByteWriter(256), peekAtSessions(), holds, anchors);
     }
 
     static RangeState decode(LogForm form, byte[] bytes) {
@@ -144,12 +153,12 @@ public final class RangeState {
         };
     }
 
-    private byte[] write(ByteWriter out, Sessions included, @Nullable Holds includedHolds) {
+    private byte[] write(ByteWriter out, Sessions included, @Nullable Holds includedHolds, Anchors anchors) {
         switch (form) {
             case POSITIONAL -> PositionalStates.writeState(out, this, included);
             case TAGGED -> {
                 TaggedStates.writeState(new FieldWriter(out), this, included);
-                TaggedStates.writeHolds(new FieldWriter(out), includedHolds);
+                TaggedStates.writeHolds(new FieldWriter(out), includedHolds, anchors);
             }
         }
         return out.toBytes();

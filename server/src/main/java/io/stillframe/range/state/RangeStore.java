@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ public final class RangeStore {
     private final Tuning tuning;
     private final int writers;
     private final Journal journal;
+    private final Supplier<Anchors> newAnchors;
     private volatile long highestBuriedId = -1;
     private volatile boolean writesTagged;
 
@@ -55,15 +58,22 @@ public final class RangeStore {
                 store,
                 environment,
                 environment.memory().budget(NodeMemory.Share.RECEIPTS).limitBytes(),
-                environment.rangeLoops());
+                environment.rangeLoops(),
+                () -> new Anchors(
+                        false,
+                        environment
+                                .memory()
+                                .budget(NodeMemory.Share.TRANSACTIONS)
+                                .limitBytes()));
     }
 
     RangeStore(Store store, Tuning tuning, long receiptBytesMax) {
-        this(store, tuning, receiptBytesMax, 1);
+        this(store, tuning, receiptBytesMax, 1, Anchors::repeated);
     }
 
-    RangeStore(Store store, Tuning tuning, long receiptBytesMax, int writers) {
-        this.journal = new Journal(store, tuning, receiptBytesMax, writers);
+    RangeStore(Store store, Tuning tuning, long receiptBytesMax, int writers, Supplier<Anchors> newAnchors) {
+        this.newAnchors = newAnchors;
+        this.journal = new Journal(store, tuning, receiptBytesMax, writers, newAnchors);
         this.tuning = tuning;
         this.writers = writers;
         this.store = store;
@@ -107,6 +117,11 @@ public final class RangeStore {
         return writesTagged ? LogForm.TAGGED : LogForm.POSITIONAL;
     }
 
+    /** For the holds of one copy. Any thread may call this. */
+    public Anchors newAnchors() {
+        return newAnchors.get();
+    }
+
     private void noteForm(RangeState state) {
         if (state.form == LogForm.TAGGED) {
             writesTagged = true;
@@ -132,16 +147,25 @@ public final class RangeStore {
         commit((_, page) -> states.forEach(state -> page.save(state)));
     }
 
-    /** Applies committed entries, each task in one batch. No range has two tasks in one call. */
+    /** For a disk that has room. */
     public List<Applied> apply(List<ApplyTask> tasks) {
+        return apply(tasks, _ -> true);
+    }
+
+    /**
+     * Applies committed entries, each task in one batch. No range has two tasks in one call.
+     *
+     * @param diskRoom takes room for the bytes that an entry writes again. A task stops where it finds none
+     */
+    public List<Applied> apply(List<ApplyTask> tasks, LongPredicate diskRoom) {
         List<Applied> results = new ArrayList<>(tasks.size());
         ReplyRoom replies = new ReplyRoom(writers);
         int entries = tasks.stream().mapToInt(task -> task.entries().size()).sum();
         journal.claim(tasks);
         while (results.size() < tasks.size()) {
-            commit(new JournalPage(PAGE_BYTES_PER_ENTRY * (entries + tasks.size())), (batch, page) -> {
+            commit(new JournalPage(PAGE_BYTES_PER_ENTRY * (entries + tasks.size()), newAnchors), (batch, page) -> {
                 do {
-                    results.add(apply(tasks.get(results.size()), batch, page, replies));
+                    results.add(apply(tasks.get(results.size()), batch, page, replies, diskRoom));
                 } while (results.size() < tasks.size() && !page.isFull(tuning));
             });
         }
@@ -161,7 +185,8 @@ public final class RangeStore {
         return result.with(born == null ? Tombstone.NONE : tombstone(born.shape.id()), state.heldKeys());
     }
 
-    private Applied apply(ApplyTask task, Store.Batch batch, JournalPage page, ReplyRoom replies) {
+    private Applied apply(
+            ApplyTask task, Store.Batch batch, JournalPage page, ReplyRoom replies, LongPredicate diskRoom) {
         RangeState state = task.state();
         long receiptBytesBefore = state.receiptBytesInMemory();
         RangeShape before = state.shape;
@@ -169,7 +194,7 @@ public final class RangeStore {
         boolean staysConfirmed = state.isConfirmed()
                 && !task.hasData()
                 && (task.absorbed() == null || task.absorbed().isConfirmed());
-        Applied result = new EntryApplier(task, batch, page, replies).run();
+        Applied result = new EntryApplier(task, batch, page, replies, diskRoom).run();
         page.countReceipts(state.receiptBytesInMemory() - receiptBytesBefore);
         if (staysConfirmed) {
             state.confirm();
@@ -367,7 +392,7 @@ public final class RangeStore {
     }
 
     private void commit(BiConsumer<Store.Batch, JournalPage> changes) {
-        commit(new JournalPage(PAGE_BYTES_PER_ENTRY), changes);
+        commit(new JournalPage(PAGE_BYTES_PER_ENTRY, newAnchors), changes);
     }
 
     private void commit(JournalPage page, BiConsumer<Store.Batch, JournalPage> changes) {

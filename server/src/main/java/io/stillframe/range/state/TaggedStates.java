@@ -82,10 +82,10 @@ final class TaggedStates {
         out.end(start);
     }
 
-    static void writeHolds(FieldWriter out, @Nullable Holds holds) {
+    static void writeHolds(FieldWriter out, @Nullable Holds holds, Anchors anchors) {
         if (holds != null && !holds.isEmpty()) {
             int start = out.begin(HOLDS);
-            TaggedTransactions.writeAll(out, holds);
+            TaggedTransactions.writeAll(out, holds, anchors);
             out.end(start);
         }
     }
@@ -107,7 +107,7 @@ final class TaggedStates {
                 case SESSIONS -> sessions = TaggedReceipts.readSessions(in.fields());
                 case HOLDS -> {
                     holds = new Holds();
-                    TaggedTransactions.readInto(holds, in.fields());
+                    TaggedTransactions.readInto(holds, in.fields(), Anchors.repeated());
                 }
                 case TRUST -> trust = TRUSTS.constantOf(in.count());
                 default -> in.skip();

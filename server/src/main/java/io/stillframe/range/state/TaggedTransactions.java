@@ -44,6 +44,9 @@ final class TaggedTransactions {
     private static final int LIFETIME_KIND = 19;
     private static final int LIFETIME_AMOUNT = 20;
 
+    /** In place of a hold's anchor, since 0.7.1: see {@link Anchors}. */
+    private static final int SHARES_ANCHOR = 21;
+
     private final List<TryId> ids = new ArrayList<>(1);
     private List<Span> parts = List.of();
     private Key anchor = Key.EMPTY;
@@ -60,6 +63,7 @@ final class TaggedTransactions {
     private int lifetimeKind;
     private long lifetimeAmount;
     private boolean committed;
+    private boolean sharesAnchor;
     private Response.@Nullable Failure failure;
 
     private TaggedTransactions(FieldReader in) {
@@ -71,6 +75,7 @@ final class TaggedTransactions {
                 case COORDINATOR -> coordinator = in.fixed();
                 case NUMBER -> ids.add(new TryId(coordinator, in.varint()));
                 case ANCHOR -> anchor = in.key();
+                case SHARES_ANCHOR -> sharesAnchor = in.flag();
                 case KEY -> key = in.key();
                 case TIMESTAMP -> timestamp = in.fixed();
                 case ATTEMPT -> attempt = TaggedAttempts.read(in.fields());
@@ -170,14 +175,20 @@ final class TaggedTransactions {
         }
     }
 
-    static void writeAll(FieldWriter out, Holds holds) {
-        holds.all().forEach(hold -> writeHold(out, hold, holds.baseOf(hold)));
+    static void writeAll(FieldWriter out, Holds holds, Anchors anchors) {
+        holds.all().forEach(hold -> writeHold(out, hold, holds.baseOf(hold), anchors));
         holds.decisions().forEach(decision -> writeDecision(out, decision));
     }
 
-    static void writeHold(FieldWriter out, Hold hold, long base) {
+    static void writeHold(FieldWriter out, Hold hold, long base, Anchors anchors) {
         int start = out.begin(HOLD);
-        writeTry(out, hold.id).bytes(ANCHOR, hold.anchor.bytes()).bytes(KEY, hold.key.bytes());
+        writeTry(out, hold.id);
+        if (anchors.omits(hold.anchor)) {
+            out.flag(SHARES_ANCHOR, true);
+        } else {
+            out.bytes(ANCHOR, hold.anchor.bytes());
+        }
+        out.bytes(KEY, hold.key.bytes());
         out.varint(ACCESS, StoredNumbers.ACCESSES.numberOf(hold.use.access())).nullableBytes(VALUE, hold.value);
         out.varint(DELTA, hold.use.delta()).varint(BASE, base);
         out.varint(LIFETIME_KIND, StoredNumbers.LIFETIMES.numberOf(hold.lifetime.kind()));
@@ -198,10 +209,10 @@ final class TaggedTransactions {
     }
 
     /** Adds any number of holds and decisions. */
-    static void readInto(Holds holds, FieldReader in) {
+    static void readInto(Holds holds, FieldReader in, Anchors anchors) {
         while (in.next()) {
             switch (in.number()) {
-                case HOLD -> new TaggedTransactions(in.fields()).addHoldTo(holds);
+                case HOLD -> new TaggedTransactions(in.fields()).addHoldTo(holds, anchors);
                 case DECISION -> {
                     TaggedTransactions read = new TaggedTransactions(in.fields());
                     holds.keep(new Decision(read.ids.getFirst(), read.anchor, read.timestamp, read.parts));
@@ -211,7 +222,8 @@ final class TaggedTransactions {
         }
     }
 
-    private void addHoldTo(Holds holds) {
+    private void addHoldTo(Holds holds, Anchors anchors) {
+        anchor = anchors.read(sharesAnchor ? null : anchor);
         KeyUse use = new KeyUse(StoredNumbers.ACCESSES.constantOf(access), delta, least);
         Hold hold = parts.isEmpty()
                 ? new Hold(

@@ -64,6 +64,11 @@ public interface Engine extends AutoCloseable {
         /** The present row's value, valid until the next call. */
         ByteBuffer value();
 
+        /** The same in an array that the caller may keep. */
+        default byte[] takeValue() {
+            return EngineRows.rest(value());
+        }
+
         @Override
         void close();
     }

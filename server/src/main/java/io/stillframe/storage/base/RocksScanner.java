@@ -50,6 +50,13 @@ final class RocksScanner implements Engine.Scanner {
         return ByteBuffer.wrap(valueBuffer, 0, length);
     }
 
+    /** A large value is on the heap only once. */
+    @Override
+    public byte[] takeValue() {
+        int length = iterator.value(valueBuffer);
+        return length > valueBuffer.length ? iterator.value() : Arrays.copyOf(valueBuffer, length);
+    }
+
     @Override
     public void close() {
         iterator.close();
