@@ -12,7 +12,6 @@ import io.stillframe.runtime.Futures;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -63,15 +62,18 @@ abstract class ClusterAction extends Action {
         if (moment == null) {
             return JobCalls.NEWEST;
         }
-        LongSupplier now = () -> cluster().call(new Now()).timestamp();
-        if (moment instanceof Moment.Ago) {
-            for (UnsettledPeriod period : unsettled(new Admin.ListUnsettled())) {
-                if (period.isOpen()) {
-                    throw Moment.refusal(period, moment.timestamp(now));
-                }
+        return moment.timestamp(() -> settledNow(moment), unsettled);
+    }
+
+    /** The periods are asked for second, since the time may be given only by a timeline that opens one. */
+    private long settledNow(Moment age) {
+        long now = cluster().call(new Now()).timestamp();
+        for (UnsettledPeriod period : unsettled(new Admin.ListUnsettled())) {
+            if (period.isOpen() || period.contains(now)) {
+                throw Moment.refusal(period, age.timestamp(() -> now));
             }
         }
-        return moment.timestamp(now, unsettled);
+        return now;
     }
 
     /** While any node runs version 0.6.0, nothing is recorded. */

@@ -127,7 +127,8 @@ public final class BackupService implements AutoCloseable {
                         destinations,
                         () -> cluster.hasReached(Release.V0_7_0)));
         cluster.whenLeading(leader -> {
-            Term term = new Term(cluster, leader, coordinating, sender, ranges::now, environment.newRandom());
+            Term term = new Term(
+                    cluster, leader, coordinating, sender, ranges::now, ranges::isClockSet, environment.newRandom());
             RepairDesk.lead(term, Scheduler.start(term));
         });
     }

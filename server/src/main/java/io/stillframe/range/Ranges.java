@@ -29,8 +29,11 @@ public interface Ranges {
     /** Takes a frame that a peer gave to its {@link Peers#send}, and gives it back decoded. */
     PeerFrame receive(byte[] frame);
 
-    /** A time that cluster time has reached, as this node knows it. */
+    /** A time that cluster time has reached. After a start it may lag by a whole outage, so no answer may rest on it. */
     long now();
+
+    /** Whether {@link #now} no longer lags like that. */
+    boolean isClockSet();
 
     /** Shows the node a time that another has reached, which it goes by while it has nothing better. */
     void observe(long timestamp);
@@ -41,8 +44,11 @@ public interface Ranges {
     @Nullable
     Route route(Key key);
 
-    /** The spans whose leases this node holds, and a timestamp at or after every write logged in them. */
+    /** The spans whose leases this node holds, and a timestamp at or after every write logged in them. Show it to no client. */
     LeaseTime leaseTime();
+
+    /** The same with "now", once no write can ever be stamped at or below that. It has no spans if the node cannot tell the time. */
+    CompletableFuture<LeaseTime> presentOfLeases();
 
     /** Which of this node's leases may have versions in {@code (from, to]}. It logs nothing. */
     CompletableFuture<Activity> activity(long from, long to);

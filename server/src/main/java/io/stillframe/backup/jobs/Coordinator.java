@@ -80,7 +80,7 @@ public final class Coordinator {
         SavedUnsettled.serve(term);
         new Janitor(term, coordinator.store).start();
         Chore<Job> watching = new Chore<>(job -> "job " + job.id(), coordinator::watch);
-        term.leader().repeat(WATCH_PERIOD, () -> watching.runFor(coordinator.unfinished()));
+        term.repeatWithTime(WATCH_PERIOD, () -> watching.runFor(coordinator.unfinished()));
         term.leader().addWarnings(watching::warnings);
         term.leader().addWarnings(coordinator::outageWarnings);
         term.leader().addWarnings(coordinator::deadlineWarnings);
@@ -228,7 +228,10 @@ public final class Coordinator {
             return;
         }
         // The step's last checks and the commit of its row happen in one turn of the loop, with nothing in between.
-        CompletableFuture<Void> saved = Futures.attempt(() -> procedure(job).step(job, run))
+        CompletableFuture<Void> saved = Futures.attempt(() -> {
+                    term.requireTime();
+                    return procedure(job).step(job, run);
+                })
                 .thenAccept(next -> {
                     if (!run.isStopped()) {
                         save(next);

@@ -58,6 +58,7 @@ final class JobStore {
     }
 
     Job newJob(Order order, Changes changes) {
+        term.requireTime();
         long id = ids.next(changes);
         long time = term.time();
         String name = Layout.ID_TIME.format(Timestamps.toInstant(time))

@@ -39,7 +39,7 @@ final class RestoreHolds {
     }
 
     void start() {
-        term.leader().repeat(TICK, this::tick);
+        term.repeatWithTime(TICK, this::tick);
         term.leader().addWarnings(this::warnings);
     }
 

@@ -72,6 +72,7 @@ final class ScheduleDesk {
                 .knownToAll(term.cluster().hasReached(Release.V0_7_0))
                 .withPace(call.pace())
                 .withFingerprint(call.fingerprint());
+        term.requireTime();
         Series full = Series.starting(call.full(), term.time());
         String cron = call.incremental() == null && call.continuous() ? FOLD_ROUNDS_BY_DEFAULT : call.incremental();
         Series incremental = cron == null ? null : Series.starting(cron, term.time());

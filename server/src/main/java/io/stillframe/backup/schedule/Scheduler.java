@@ -78,14 +78,13 @@ public final class Scheduler {
                 .forEach(schedule -> scheduler.pruning.request(schedule.id()));
         coordinator.onJobEnd(scheduler::onJobEnd);
         Chore<Schedule> ticking = new Chore<>(schedule -> "schedule " + schedule.id(), scheduler::tick);
-        term.leader().repeat(TICK, () -> ticking.runFor(store.all()));
-        term.leader().repeat(TICK, scheduler.pruning::forgetDropped);
-        term.leader().repeat(ROUND_TICK, scheduler.continuous::advance);
-        term.leader()
-                .repeat(
-                        ROUND_TICK,
-                        () -> crews.advance(id -> scheduler.merging.jobOf(id).isPresent()));
-        term.leader().repeat(TICK, scheduler.merging::advanceAll);
+        term.repeatWithTime(TICK, () -> ticking.runFor(store.all()));
+        term.repeatWithTime(TICK, scheduler.pruning::forgetDropped);
+        term.repeatWithTime(ROUND_TICK, scheduler.continuous::advance);
+        term.repeatWithTime(
+                ROUND_TICK,
+                () -> crews.advance(id -> scheduler.merging.jobOf(id).isPresent()));
+        term.repeatWithTime(TICK, scheduler.merging::advanceAll);
         term.leader().reportBackupLag(view::lagSeconds);
         term.leader().reportUnprovedAge(view::unprovedSeconds);
         term.leader().addWarnings(ticking::warnings);

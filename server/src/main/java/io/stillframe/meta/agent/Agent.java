@@ -364,7 +364,7 @@ public final class Agent implements Cluster, AutoCloseable {
             if (call.forBackup()) {
                 config.store().expectBackup();
             }
-            return CompletableFuture.completedFuture(ranges.leaseTime());
+            return Futures.on(loop(), ranges.presentOfLeases());
         });
     }
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds "now": the highest time reported by leaseholders whose own spans cover the keyspace. Each of them answered
- * after the caller asked, and held its lease then, so no write acknowledged before is above the result. It needs
+ * after the caller asked, and held its lease then, so no write acknowledged before is above the result. And each
+ * waited until its time had passed for good, so no later write is at or below it. It needs
  * neither the directory nor the metadata group, and does not wait for nodes that hold no lease.
  */
 public final class ClusterTime {
@@ -103,7 +104,7 @@ public final class ClusterTime {
                 result.completeExceptionally(new StillframeException(
                         ErrorCode.UNAVAILABLE,
                         "the range at '" + coverage.firstGap()
-                                + "' has no leaseholder that answers; see `stillframe status`"));
+                                + "' has no leaseholder that answers and knows cluster time; see `stillframe status`"));
             } else if (!result.isDone()) {
                 askAll();
             }

@@ -145,9 +145,12 @@ final class TimelineChange {
                     giveWayToRivals(charter, before);
                     return survey(before.answering(), new BindTimeline(charter)).thenApply(this::counted);
                 })
-                .thenCompose(bound -> outlastPromises(bound)
-                        .thenCompose(_ ->
-                                outlastCompany(bound, before, cluster.loop().nanoTime())))
+                .thenCompose(bound -> {
+                    long boundNanos = cluster.loop().nanoTime();
+                    return outlastShownTime(bound, boundNanos + shownAheadNanos(before))
+                            .thenCompose(_ -> outlastPromises(bound))
+                            .thenCompose(_ -> outlastCompany(bound, before, boundNanos));
+                })
                 .thenCompose(after -> {
                     LOG.info("Cluster time is now kept by nodes {}", charter.members());
                     return askAll(
@@ -190,6 +193,29 @@ final class TimelineChange {
                             charter.members(),
                             new JoinTimeline(charter, draft.id(), Math.clamp(lead, 0, leadNanosMax)));
                 });
+    }
+
+    /** How far beyond the new timeline's start a client may have been shown the time, before all clocks were lost. */
+    private long shownAheadNanos(TimeSurvey before) {
+        if (before.binding().isEmpty() || !before.isColdStart()) {
+            return 0;
+        }
+        // Up to release 0.7.0, nodes show any time.
+        Duration unlogged = cluster.hasReached(Release.V0_7_1) ? ClusterClock.UNLOGGED_MAX : UNSAVED_TIME;
+        return Math.max(0, unlogged.toNanos() - before.jumpNanos(dueJumpNanos));
+    }
+
+    /**
+     * Lets the new timeline run past that. Starting it there would put it ahead of right wall clocks, and expire keys early.
+     * The questions keep the other nodes from beginning a change of their own.
+     */
+    private CompletableFuture<Void> outlastShownTime(TimeSurvey bound, long untilNanos) {
+        if (cluster.loop().nanoTime() - untilNanos >= 0) {
+            return CompletableFuture.allOf();
+        }
+        return Futures.delay(cluster.loop(), PROOF_PAUSE)
+                .thenCompose(_ -> askAll(bound.answering(), new SurveyTime(List.of(), false)))
+                .thenCompose(_ -> outlastShownTime(bound, untilNanos));
     }
 
     /** Release 0.6.0 does not show that a single silent node has lost its leases, so it is given the time to need new ones. */

@@ -243,6 +243,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     @Override
+    public boolean isClockSet() {
+        return clock.isSet();
+    }
+
+    @Override
     public TimelinePort timelines() {
         return parts.timelines;
     }
@@ -260,6 +265,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public LeaseTime leaseTime() {
         return parts.leases.time();
+    }
+
+    @Override
+    public CompletableFuture<LeaseTime> presentOfLeases() {
+        return CompletableFuture.completedFuture(leaseTime());
     }
 
     @Override

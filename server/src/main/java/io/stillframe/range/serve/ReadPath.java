@@ -37,13 +37,15 @@ final class ReadPath {
     private final Reads reads;
     private final WaitingRoom room;
     private final PerLoop<CommitWait> commitWaits;
+    private final Present present;
 
     ReadPath(
             ReplicaServices services,
             ReplicaTable replicas,
             Reads reads,
             WaitingRoom room,
-            PerLoop<CommitWait> commitWaits) {
+            PerLoop<CommitWait> commitWaits,
+            Present present) {
         this.writesPatience = services.node().durationOf(WRITES_PATIENCE);
         this.clock = services.shared().clock();
         this.replicas = replicas;
@@ -51,6 +53,7 @@ final class ReadPath {
         this.reads = reads;
         this.room = room;
         this.commitWaits = commitWaits;
+        this.present = present;
     }
 
     /** Any thread. */
@@ -81,6 +84,8 @@ final class ReadPath {
                 serveAt(replica, read.afterHolds(clock, replicas), caller);
             } else if (read.request() instanceof Request.Get && response instanceof Response.Done unsettled) {
                 room.submit(new PendingExpiry(unsettled.range().start(), unsettled.timestamp(), read, caller));
+            } else if (response instanceof Response.Done now) {
+                present.reveal(replica, now, caller);
             } else {
                 commitWaits.of(replica).answerRead(read.request(), response, caller);
             }

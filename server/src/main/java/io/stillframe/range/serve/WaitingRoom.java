@@ -108,10 +108,10 @@ final class WaitingRoom {
         return response instanceof Response.Redirect ? new Response.Redirect(route(key)) : response;
     }
 
-    /** Any thread. */
+    /** Any thread. A node without bounds cannot tell what is in the future, so there a request waits. */
     @Nullable
     Response refusalIfInFuture(long timestamp) {
-        if (timestamp >= 0 && timestamp - services.shared().clock().stamp() <= Limits.CLOCK_ALLOWANCE_NANOS) {
+        if (timestamp >= 0 && timestamp - services.shared().clock().latest() <= Limits.CLOCK_ALLOWANCE_NANOS) {
             return null;
         }
         String message = "timestamp %s is in the future; the cluster's time is %s"

@@ -1,0 +1,108 @@
+package io.stillframe.range.serve;
+
+import io.stillframe.protocol.Response;
+import io.stillframe.range.Ranges.LeaseTime;
+import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.replica.PerLoop;
+import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.Waiter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells clients the time. A time that was shown never comes again: it has passed on every node, and so little of it is in no
+ * log that a start after a power cut waits it out. A busy node's own entries see to that. An idle one seals a range. Any
+ * thread may use this. See {@code journal/time-after-an-outage.md}.
+ */
+final class Present {
+    /** As long as a write may take, since a request that began again would need a later seal. */
+    private static final Duration SEAL_PATIENCE = Duration.ofSeconds(4);
+
+    private static final LeaseTime UNKNOWN = new LeaseTime(0, List.of());
+
+    private final ReplicaTable replicas;
+    private final ClusterClock clock;
+    private final HeldLeases leases;
+    private final WaitingRoom room;
+    private final PerLoop<CommitWait> commitWaits;
+
+    Present(ReplicaTable replicas, ClusterClock clock, WaitingRoom room, PerLoop<CommitWait> commitWaits) {
+        this.replicas = replicas;
+        this.clock = clock;
+        this.leases = new HeldLeases(replicas, clock);
+        this.room = room;
+        this.commitWaits = commitWaits;
+    }
+
+    /** Passes on a time that the replica has chosen as leaseholder, or else a redirect or a refusal. */
+    void reveal(Replica replica, Response.Done now, Consumer<Response> reply) {
+        if (clock.outlastsPowerCut(now.timestamp())) {
+            oncePassed(replica, now, reply);
+        } else {
+            room.admit(replica, () -> replica.await(new AfterSeal(now, reply), SEAL_PATIENCE));
+        }
+    }
+
+    CompletableFuture<LeaseTime> ofLeases() {
+        LeaseTime time = leases.timeFrom(clock.present());
+        Replica liveliest = liveliestLeaseholder();
+        if (time.timestamp() == ClusterClock.UNKNOWN || liveliest == null) {
+            return CompletableFuture.completedFuture(UNKNOWN);
+        }
+        CompletableFuture<LeaseTime> revealed = new CompletableFuture<>();
+        reveal(
+                liveliest,
+                new Response.Done(time.timestamp(), liveliest.view().served()),
+                outcome -> revealed.complete(outcome instanceof Response.Done ? time : UNKNOWN));
+        return revealed;
+    }
+
+    /** The one that last applied an entry is the least likely to be stuck. */
+    private @Nullable Replica liveliestLeaseholder() {
+        return replicas.inKeyOrder().stream()
+                .filter(replica -> replica.view().holdsLease())
+                .reduce((one, other) -> other.view().appliedAt() > one.view().appliedAt() ? other : one)
+                .orElse(null);
+    }
+
+    private void oncePassed(Replica replica, Response.Done now, Consumer<Response> reply) {
+        commitWaits.of(replica).onceRevealable(now.timestamp(), () -> reply.accept(now), reply);
+    }
+
+    private final class AfterSeal implements Waiter {
+        private final Response.Done now;
+        private final Consumer<Response> reply;
+
+        AfterSeal(Response.Done now, Consumer<Response> reply) {
+            this.now = now;
+            this.reply = reply;
+        }
+
+        @Override
+        public boolean advance(Replica replica) {
+            if (clock.outlastsPowerCut(now.timestamp())) {
+                oncePassed(replica, now, reply);
+            } else if (replica.view().holdsLease()) {
+                replica.seal(now.timestamp());
+                return false;
+            } else {
+                abandon();
+            }
+            return true;
+        }
+
+        @Override
+        public boolean isConfined() {
+            return true;
+        }
+
+        @Override
+        public void abandon() {
+            reply.accept(new Response.Redirect(room.route(now.range().start())));
+        }
+    }
+}
