@@ -85,7 +85,7 @@ class Recoveries:
         with self._noting_refusal(as_of):
             try:
                 self._cli("restore", self._backup.uri, "--prefix", prefix, "--as-of", as_of, "--replace",
-                          timeout=PATIENCE_SECONDS)
+                          "--cluster", self._backup.cluster_id(), timeout=PATIENCE_SECONDS)
                 rows = self._rows(prefix)
             except Failed as refusal:
                 if NO_SUCH_KEYS not in str(refusal):

@@ -39,6 +39,9 @@ class Continuous:
     def periods(self) -> list[tuple[int, int]]:
         return _periods(self._list())
 
+    def cluster_id(self) -> str:
+        return self._list()["backups"][-1]["cluster_id"]
+
     def _list(self) -> dict:
         return self._cli.offline("backup", "list", self.uri)
 

@@ -71,7 +71,7 @@ class IncompleteBackupTest extends ClusterFixture {
 
     private Call<JobInfo> restore(String mode, boolean accepted) {
         JobCalls.StartRestore restore =
-                new JobCalls.StartRestore(cluster.newRequestId(), URI, null, NEWEST, Key.of("key"), null, accepted);
+                new JobCalls.StartRestore(cluster.newRequestId(), URI, null, NEWEST, Key.of("key"), "source", accepted);
         return switch (mode) {
             case "replace" -> new JobCalls.ReplaceKeys(restore);
             case "follow" -> new JobCalls.StartStandby(restore);

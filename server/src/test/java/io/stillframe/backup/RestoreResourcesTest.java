@@ -89,7 +89,7 @@ class RestoreResourcesTest extends ClusterFixture {
         TestCluster five = anotherCluster("c", 5);
         leaveRoom(five.nodes.subList(0, 3), KEYS * VALUE_BYTES / 10);
 
-        assertThatThrownBy(() -> five.startReplace(NEWEST, "key/")).hasMessageContaining("cannot fit");
+        assertThatThrownBy(() -> replaceOn(five)).hasMessageContaining("cannot fit");
     }
 
     @Test
@@ -98,8 +98,7 @@ class RestoreResourcesTest extends ClusterFixture {
         leaveRoom(five.nodes.subList(0, 3), KEYS * VALUE_BYTES / 2);
 
         KnownIssue.expectedToFail(
-                "Expecting code to raise a throwable",
-                () -> assertThatThrownBy(() -> five.startReplace(NEWEST, "key/")));
+                "Expecting code to raise a throwable", () -> assertThatThrownBy(() -> replaceOn(five)));
     }
 
     @Test
@@ -212,5 +211,11 @@ class RestoreResourcesTest extends ClusterFixture {
         nodes.forEach(
                 node -> node.disk.use = new DiskUse(roomy.totalBytes(), roomy.freeBytes() - roomy.roomBytes() + bytes));
         pass(5);
+    }
+
+    private void replaceOn(TestCluster other) {
+        String source = archive.list().getFirst().clusterId();
+        other.call(new JobCalls.ReplaceKeys(new JobCalls.StartRestore(
+                other.newRequestId(), TestCluster.URI, null, NEWEST, Key.of("key/"), source)));
     }
 }

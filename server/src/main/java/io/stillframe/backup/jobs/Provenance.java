@@ -59,6 +59,10 @@ final class Provenance {
         return term.leader().founding().gated() && table.get(KEY) == null && opened.get(KEY) == null;
     }
 
+    RestoringCluster restoringCluster() {
+        return new RestoringCluster(term.cluster().clusterId(), table.get(KEY));
+    }
+
     void noteOpened() {
         if (isGated()) {
             term.leader().changes().put(opened, KEY, new Opened(term.time())).commit();

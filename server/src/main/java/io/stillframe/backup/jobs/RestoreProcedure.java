@@ -119,10 +119,12 @@ final class RestoreProcedure implements Procedure {
     private CompletableFuture<Job> prepare(Job job, PhaseRun run, RestoreFences fences) {
         run.waitFor("the collection");
         RestoreSpace space = RestoreSpace.of(term.leader());
+        RestoringCluster cluster = provenance.restoringCluster();
         return term.archives()
                 .call(
                         job.order().collection(),
-                        archive -> new Chosen(Strays.idOf(archive), RestoreSource.choose(archive, job.order(), space)))
+                        archive -> new Chosen(
+                                Strays.idOf(archive), RestoreSource.choose(archive, job.order(), space, cluster)))
                 .thenCompose(chosen -> inherit(job, run, chosen.source())
                         .thenCompose(_ -> fences.check())
                         .thenApply(now -> chosen.plan(closure(job.order(), fences.afterBackups(now)), job.following())))

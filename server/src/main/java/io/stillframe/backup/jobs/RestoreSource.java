@@ -22,12 +22,13 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
     private static final long RENAMING_TRIED_BYTES = 64 << 20;
 
     /** Refuses a restore that would bring back nothing under its prefix, or that cannot fit. */
-    static RestoreSource choose(Archive archive, Order order, RestoreSpace space) {
+    static RestoreSource choose(Archive archive, Order order, RestoreSpace space, RestoringCluster cluster) {
         Archive.State state = archive.state(
                 order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
                 order.collection().cluster(),
                 order.acceptsIncomplete());
         Chain chain = state.chain();
+        cluster.requireMeant(chain, order, archive);
         Renaming renaming = Renaming.orNone(order.renaming());
         Span saved = renaming.sourceOf(order.span());
         if (!order.restoresAllKeys()) {

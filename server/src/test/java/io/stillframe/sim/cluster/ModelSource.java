@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Stands in for another cluster: it changes its keys, and keeps backing them up into the world's collection. */
 final class ModelSource {
-    private static final String CLUSTER = "source";
+    static final String CLUSTER = "source";
 
     /** This source's clock only counts writes. So to the cluster, an earlier deadline has passed, and a later one never does. */
     static final long FAR_FUTURE = 4_000_000_000_000_000_000L;

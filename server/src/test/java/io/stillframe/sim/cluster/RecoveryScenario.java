@@ -145,7 +145,7 @@ public final class RecoveryScenario {
         after.keySet().removeIf(Keyspace.RESTORED::contains);
         after.putAll(wanted);
         JobInfo job = requireNonNull(jobs.start(new JobCalls.ReplaceKeys(new JobCalls.StartRestore(
-                simulator.random().nextLong(), Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX))));
+                simulator.random().nextLong(), Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX, ModelSource.CLUSTER))));
         while (simulator.chance(0.6)) {
             simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(1), Duration.ofMillis(200))));
             tryScan()

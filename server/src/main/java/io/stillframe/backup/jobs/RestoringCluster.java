@@ -1,0 +1,41 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Chain;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster that a restore writes to. A timestamp does not say whose history it belongs to: a former cluster may go on
+ * backing up while its successor serves, and its backups of those moments lack the successor's writes.
+ *
+ * @param origin its last complete restore of all keys, if any
+ */
+record RestoringCluster(String id, Provenance.@Nullable Row origin) {
+    /** Refuses another cluster's state where this one's may be meant, unless the operator has named that cluster. */
+    void requireMeant(Chain chain, Order order, Archive archive) {
+        String source = chain.backups().getFirst().clusterId();
+        if (order.collection().cluster() == null
+                && !source.equals(id)
+                && mayMeanOwn(source, chain.asOf(), order, archive)) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "the backups of " + Timestamps.format(chain.asOf()) + " are those of another cluster, " + source
+                            + ", and have none of the writes to this one, " + id + ". To take that cluster's state, add"
+                            + " --cluster " + source
+                            + ". `backup list` shows which moments of this one can be restored");
+        }
+    }
+
+    private boolean mayMeanOwn(String source, long asOf, Order order, Archive archive) {
+        if (order.mode().compares() || order.renaming() != null) {
+            return true;
+        }
+        if (origin != null && origin.restoredFrom().equals(source) && !order.restoresAllKeys()) {
+            return asOf > origin.asOf();
+        }
+        return archive.contents().newestAsOf(id) > 0;
+    }
+}
