@@ -84,3 +84,26 @@ encryption that began just after a full left a gap, since the first encrypted fu
 ## Since 0.7.0
 
 [A log](collection-log.md) has replaced the intents, the tombstones and the taking back of a manifest. The reading back is as above.
+
+## What a deletion must have read
+
+In 0.7.0 each of the three deleters told `Eraser` what to rely on, and two left something out. Now `Eraser` asks `Heirs`, which
+looks only at what goes and what stays. Its rule: if the heirs are sound, every kept moment that had a sound chain still has one,
+whichever other backups are damaged.
+
+| What goes | Its heirs |
+|---|---|
+| An incremental whose window other incrementals cover | Those. Whatever led to its start is needed no more than before |
+| Any other backup whose moments stay | The chains to those moments. For an incremental, only their part after its start |
+| A backup whose end is given up | The next full, since the way round that full is gone |
+
+A caller can name backups that it prefers, which only adds to what is read. Folding does, so that it is not sent to an
+incremental that has just completed.
+
+| Option | Why not |
+|---|---|
+| Read the whole chain of every moment concerned | Each fold, every few seconds, would read the full |
+| For a spare merged full, read only the next merged one | That one is unproved too, and the spare one's moment stays listed |
+| Mend the two callers | A fourth deleter would need a fourth rule |
+
+The simulator's `deletion` scenario checks the rule against a search of all chains.

@@ -36,19 +36,23 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
 
     /**
      * @param ids in an order in which it may stop anywhere
-     * @param replacements the backups that take their place. They have been read back, which may be hours ago
-     * @param links the rest of the chains on whose word they go. Only their manifests are checked
+     * @param keptFrom the moments before this time are given up
+     * @param inFavourOf the backups that the choice rests on. They are preferred as {@link Heirs}, and are read back even
+     *     if they are none
      */
-    record Deletion(List<String> ids, Collection<BackupSummary> replacements, Collection<BackupSummary> links) {
+    record Deletion(List<String> ids, long keptFrom, Collection<BackupSummary> inFavourOf) {
         static final Deletion NONE = new Deletion(List.of(), List.of());
 
-        Deletion(List<String> ids, Collection<BackupSummary> replacements) {
-            this(ids, replacements, List.of());
+        Deletion(List<String> ids, Collection<BackupSummary> inFavourOf) {
+            this(ids, Long.MIN_VALUE, inFavourOf);
         }
     }
 
-    /** Deletes what is chosen, and gives the ids. The choice is made anew after every change of the collection. */
-    List<String> delete(Scope scope, Function<View, Deletion> choice) {
+    /**
+     * Deletes what is chosen, if all its {@link Heirs} have been read back, and gives the ids. Otherwise the evidence then
+     * wants those. The choice is made anew after every change of the collection.
+     */
+    List<String> delete(Scope scope, Evidence evidence, Function<View, Deletion> choice) {
         Set<String> deleted = new LinkedHashSet<>();
         Set<String> checked = new HashSet<>();
         Set<BackupSummary> withFiles = new HashSet<>();
@@ -63,17 +67,25 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
             if (batch.isEmpty()) {
                 return List.copyOf(deleted);
             }
-            List<BackupSummary> unchecked =
-                    chosen.replacements().stream().filter(withFiles::add).toList();
+            Heirs heirs = new Heirs(view, chosen);
             List<String> unread = Stream.concat(
                             batch.stream(),
-                            Stream.concat(unchecked.stream(), chosen.links().stream())
+                            Stream.concat(heirs.all().stream(), heirs.links().stream())
                                     .map(BackupSummary::id))
                     .filter(checked::add)
                     .toList();
             // The log is not signed, so the choice counts only once it has been made beside these manifests.
-            if (!unread.isEmpty() || !unchecked.isEmpty()) {
+            if (!unread.isEmpty()) {
                 manifests.forget(unread);
+                continue;
+            }
+            if (!evidence.askFor(heirs.all())) {
+                return List.copyOf(deleted);
+            }
+            // They may have been read back hours ago.
+            List<BackupSummary> unchecked =
+                    heirs.all().stream().filter(withFiles::add).toList();
+            if (!unchecked.isEmpty()) {
                 unchecked.forEach(this::requireFilesOf);
                 continue;
             }

@@ -12,7 +12,7 @@ import java.util.Set;
  */
 public final class Evidence {
     private final Set<String> readBack;
-    private final Set<String> wanted = new LinkedHashSet<>();
+    private final Set<String> asked = new LinkedHashSet<>();
 
     public Evidence(Collection<String> readBack) {
         this.readBack = Set.copyOf(readBack);
@@ -20,7 +20,12 @@ public final class Evidence {
 
     /** The ids of the backups for want of which something was not deleted. */
     public List<String> wanted() {
-        return List.copyOf(wanted);
+        return asked.stream().filter(id -> !readBack.contains(id)).toList();
+    }
+
+    /** Whether a deletion has asked for this backup, be it read back or not. */
+    public boolean wasAskedFor(String id) {
+        return asked.contains(id);
     }
 
     boolean has(BackupSummary backup) {
@@ -29,7 +34,7 @@ public final class Evidence {
 
     /** Whether all have been read back. Any that has not is wanted from now on. */
     boolean askFor(Collection<BackupSummary> backups) {
-        backups.stream().filter(backup -> !has(backup)).map(BackupSummary::id).forEach(wanted::add);
+        backups.forEach(backup -> asked.add(backup.id()));
         return backups.stream().allMatch(this::has);
     }
 }

@@ -39,6 +39,7 @@ record FoldedRounds(Destination destination, Keyring keys, Holds holds, Eraser e
         Map<String, Boolean> hasFiles = new HashMap<>();
         return eraser.delete(
                         Scope.chainsFrom(clusterId, keys.encrypts(), since),
+                        evidence,
                         view -> choose(view, stored, hasFiles, clusterId, endedBy, evidence))
                 .reversed();
     }
@@ -64,14 +65,14 @@ record FoldedRounds(Destination destination, Keyring keys, Holds holds, Eraser e
         long heldFrom = holds.oldest(clusterId, endedBy).map(Holds.Hold::from).orElse(Long.MAX_VALUE);
         List<String> folded = new ArrayList<>();
         Set<BackupSummary> replacements = new LinkedHashSet<>();
-        RestorableTimes dependable = view.dependable();
-        replaced(rounds, dependable, keys, clusterId, endedBy, heldFrom).forEach((id, wider) -> {
+        // A deletion goes whole or not at all, and one damaged incremental must not keep the rounds of the others.
+        replaced(rounds, view.dependable(), keys, clusterId, endedBy, heldFrom).forEach((id, wider) -> {
             if ((listed.contains(id) || hasFiles.computeIfAbsent(id, this::hasFiles)) && evidence.askFor(wider)) {
                 folded.add(id);
                 replacements.addAll(wider);
             }
         });
-        return new Deletion(folded.reversed(), replacements, dependable.linksTo(replacements));
+        return new Deletion(folded.reversed(), replacements);
     }
 
     /** An earlier one may be listed without the view's knowing. */

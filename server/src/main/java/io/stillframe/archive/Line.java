@@ -93,6 +93,19 @@ final class Line {
         return follow(wider, round.from(), round.asOf() - 1);
     }
 
+    /** Incrementals that together hold every change after one time and up to another. Empty if there are none. */
+    List<BackupSummary> across(long from, long to) {
+        List<BackupSummary> links = new ArrayList<>();
+        for (long reached = from; reached < to; reached = links.getLast().asOf()) {
+            BackupSummary next = incrementals.furthest(reached, reached);
+            if (next == null) {
+                return List.of();
+            }
+            links.add(next);
+        }
+        return links;
+    }
+
     private static List<BackupSummary> follow(StartIndex index, long from, long latestStart) {
         List<BackupSummary> links = new ArrayList<>();
         long reached = from;

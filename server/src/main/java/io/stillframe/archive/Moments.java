@@ -4,6 +4,7 @@ import io.stillframe.archive.format.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** A set of timestamps, as windows in rising order of which no two share one. */
@@ -29,6 +30,20 @@ record Moments(List<Window> windows) {
     boolean overlaps(long first, long last) {
         int next = countEndingBefore(first);
         return next < windows.size() && windows.get(next).first() <= last;
+    }
+
+    /** The first of them at or after the time. */
+    OptionalLong firstFrom(long time) {
+        int next = countEndingBefore(time);
+        return next < windows.size()
+                ? OptionalLong.of(Math.max(time, windows.get(next).first()))
+                : OptionalLong.empty();
+    }
+
+    /** The last of them at or before the time. */
+    OptionalLong lastBy(long time) {
+        int begun = Bisection.countWhile(windows.size(), i -> windows.get(i).first() <= time);
+        return begun > 0 ? OptionalLong.of(Math.min(time, windows.get(begun - 1).last())) : OptionalLong.empty();
     }
 
     Moments without(Moments holes) {

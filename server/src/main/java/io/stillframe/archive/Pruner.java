@@ -23,6 +23,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
         Map<String, Boolean> trusted = new HashMap<>();
         return eraser.delete(
                 Scope.ALL,
+                evidence,
                 view -> choose(
                         view,
                         retention,
@@ -57,7 +58,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
                         && mayGo(replacedBy(full, ofCluster, contents, retention), locked),
                 evidence);
         if (base != null) {
-            return new Deletion(replacedBy(base, ofCluster, contents, retention), List.of(base));
+            return new Deletion(replacedBy(base, ofCluster, contents, retention), base.asOf(), List.of(base));
         }
         List<String> spare = spareMerges(aged, view, retention, isTrusted)
                 .filter(id -> mayGo(List.of(id), locked))

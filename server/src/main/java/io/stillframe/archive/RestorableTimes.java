@@ -258,7 +258,11 @@ final class RestorableTimes {
         return opened != null ? opened : chainTo(clusterId, !keys.encrypts(), asOf);
     }
 
-    private Line line(String clusterId, boolean encrypted) {
+    Line lineOf(BackupSummary backup) {
+        return line(backup.clusterId(), backup.encrypted());
+    }
+
+    Line line(String clusterId, boolean encrypted) {
         return lines.computeIfAbsent(
                 new Line.Name(clusterId, encrypted),
                 _ -> new Line(backupsOf(clusterId).stream()

@@ -1,6 +1,8 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.EncryptionKey;
@@ -139,6 +141,15 @@ public final class History {
         return archive.deletions()
                 .readingBackHere(
                         Runnable::run, evidence -> archive.deletions().deleteFoldedRounds(CLUSTER, endedBy, evidence));
+    }
+
+    /** In each data file of the backup. Doing it again mends them. */
+    public static void flipABitOf(MemoryDestination destination, String id) {
+        destination.files().forEach((name, content) -> {
+            if (name.startsWith(Layout.folderOf(id) + "/") && name.endsWith(".data")) {
+                content[content.length / 2] ^= 1;
+            }
+        });
     }
 
     static List<Version> drain(Iterator<Version> versions) {

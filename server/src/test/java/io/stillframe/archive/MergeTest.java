@@ -292,6 +292,19 @@ class MergeTest {
         assertThat(History.restore(archive, 160L)).isEqualTo(history.stateAt(160));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"full-100", "inc-100-200"})
+    void anUnprovedMergeStaysWhileTheWayRoundItIsDamaged(String damaged) {
+        String older = merge(merger, 150L);
+        merge(merger, 250L);
+        History.flipABitOf(destination, damaged);
+
+        assertThatThrownBy(() -> History.prune(archive, History.CLUSTER, 300))
+                .hasMessageContaining("nothing was deleted, because backup " + damaged);
+
+        assertThat(History.drain(archive.dump(older))).isEqualTo(history.stateAt(150));
+    }
+
     @Test
     void verifyCountsNoMergeAsProvedByItsInputs() {
         merge(merger, 250L);

@@ -40,6 +40,20 @@ class SafeDeletionTest {
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"inc-100-150", "full-180"})
+    void aBackupThatAWiderIncrementalCoversGoesOnlyOnceThatIsReadBack(String id) {
+        history.backUp(archive, full(100), incremental(100, 150), full(180), incremental(100, 200));
+        flipABitOf("inc-100-200");
+
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of(id), 0, Runnable::run))
+                .hasMessageContaining("nothing was deleted, because backup inc-100-200");
+
+        flipABitOf("inc-100-200");
+        archive.deletions().delete(Set.of(id), 0, Runnable::run);
+        assertThat(archive.list()).hasSize(3);
+    }
+
     @Test
     void aFormerOwnerPrunesNothing() {
         archive.ownership().claim(CLUSTER, false, new Random(1));
@@ -119,11 +133,7 @@ class SafeDeletionTest {
     }
 
     private void flipABitOf(String id) {
-        destination.files().forEach((name, content) -> {
-            if (name.matches("data/" + id + "/.*data")) {
-                content[content.length / 2] ^= 1;
-            }
-        });
+        History.flipABitOf(destination, id);
     }
 
     private static BackupSpec fullWith(long asOf, Configuration configuration) {

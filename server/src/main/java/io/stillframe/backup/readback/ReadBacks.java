@@ -77,6 +77,11 @@ public final class ReadBacks implements AutoCloseable {
         return new Evidence(sound);
     }
 
+    /** The deletion is done. The next may be days away, and must not rest on these readings. */
+    public void spend() {
+        sound.clear();
+    }
+
     /** Reads what a deletion has asked for, and says whether there is more evidence now. It never fails. */
     public CompletableFuture<Boolean> supply(Location location, Evidence asked) {
         List<String> wanted = asked.wanted();
@@ -85,6 +90,7 @@ public final class ReadBacks implements AutoCloseable {
             trouble = null;
             return completedFuture(false);
         }
+        forgetOldest(asked);
         keepProgressOf(wanted);
         List<String> troubles = new ArrayList<>();
         return readAll(location, wanted, troubles).thenApply(_ -> {
@@ -113,7 +119,7 @@ public final class ReadBacks implements AutoCloseable {
             done = done.thenCompose(_ -> CompletableFuture.allOf(some.stream()
                     .map(id -> Futures.attempt(() -> read(location, id))
                             .handle((_, failure) -> failure == null
-                                    ? remember(id)
+                                    ? sound.add(id)
                                     : troubles.add(Trouble.of(failure).reason())))
                     .toArray(CompletableFuture[]::new)));
         }
@@ -156,11 +162,10 @@ public final class ReadBacks implements AutoCloseable {
         });
     }
 
-    private boolean remember(String id) {
-        if (sound.size() == REMEMBERED_MAX) {
-            sound.removeFirst();
-        }
-        return sound.add(id);
+    /** Keeps all that one deletion needs, however many, or it would never have them together. */
+    private void forgetOldest(Evidence asked) {
+        List<String> spare = sound.stream().filter(id -> !asked.wasAskedFor(id)).toList();
+        spare.subList(0, Math.max(0, spare.size() - REMEMBERED_MAX)).forEach(sound::remove);
     }
 
     private void save(String id, Progress progress) {

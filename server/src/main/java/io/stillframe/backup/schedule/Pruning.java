@@ -37,6 +37,7 @@ final class Pruning {
 
     /** What a pass found out about the collection. */
     private record Findings(
+            boolean pruned,
             @Nullable String collectionId,
             Collection<String> damaged,
             @Nullable String whyNothingIsFreed,
@@ -100,9 +101,10 @@ final class Pruning {
         term.archives()
                 .call(schedule.location(), archive -> {
                     DestinationCheck.requireCollection(archive, schedule.location());
+                    boolean pruned = false;
                     if (schedule.keepNanos() > 0) {
                         long keepFrom = keepFrom(Math.min(now - schedule.keepNanos(), roundsFrom), jobs, archive);
-                        prune(
+                        pruned = prune(
                                 schedule,
                                 archive,
                                 new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved),
@@ -120,6 +122,7 @@ final class Pruning {
                             ? archive.contents()
                             : archive.coverage().recentContents(clusterId, now);
                     return new Findings(
+                            pruned,
                             archive.ownership().collectionId(),
                             contents.warnings(),
                             schedule.keepNanos() > 0 ? archive.deletions().whyDeletesFreeNothing() : null,
@@ -129,6 +132,9 @@ final class Pruning {
                     troubles.remove(schedule.id());
                     if (failure == null) {
                         note(schedule.id(), findings);
+                        if (findings.pruned() && evidence.wanted().isEmpty()) {
+                            reading.spend();
+                        }
                     } else {
                         troubles.put(
                                 schedule.id(), NOT_DELETED + Trouble.of(failure).reason());
@@ -144,11 +150,12 @@ final class Pruning {
                 });
     }
 
-    /** Runs on a worker. A pass that fails may have deleted some backups. */
-    private void prune(Schedule schedule, Archive archive, Retention retention, Evidence evidence) {
+    /** Runs on a worker, and says whether any backup went. A pass that fails may have deleted some. */
+    private boolean prune(Schedule schedule, Archive archive, Retention retention, Evidence evidence) {
         try {
             List<String> ids = archive.deletions().prune(retention, evidence);
             ids.stream().gather(Gatherers.windowFixed(IDS_PER_EVENT)).forEach(some -> audit(schedule, some, null));
+            return !ids.isEmpty();
         } catch (RuntimeException failure) {
             audit(schedule, List.of(), failure);
             throw failure;
