@@ -10,7 +10,8 @@ final class CollectionOptions extends KeyFileOption {
 
     static final String TAKE_OVER_HELP =
             "Become the writer of another cluster's collection. That cluster can then add no more.";
-    static final String CLUSTER_HELP = "Whose backups to read, if the collection has those of several clusters, or of another one.";
+    static final String CLUSTER_HELP =
+            "Whose backups to read, if the collection has those of several clusters, or of another one.";
 
     @Parameters(index = "0", paramLabel = "URI", description = URI_HELP)
     String given;
