@@ -173,8 +173,11 @@ final class Compactor {
         return true;
     }
 
-    /** Goes on even without room, since it makes some. */
+    /** Goes on even without room, since it makes some. But each step then waits until the last one's inputs have left the disk. */
     private boolean collect(Stored stored) {
+        if (!room.hasRoomForStep() && catalog.hasRetiredFiles()) {
+            return false;
+        }
         GcPass present = collection != null ? collection : chooseGcPass(stored);
         if (present == null) {
             return false;

@@ -131,6 +131,11 @@ public final class Catalog {
         unreachable.forEach(segments::delete);
     }
 
+    /** Whether a {@link #checkpoint} will delete files, now or once their readers have let go. */
+    public synchronized boolean hasRetiredFiles() {
+        return use.hasRetiredFiles();
+    }
+
     /** Frees what bulk scans have read ahead and not come back for since the last call. */
     public void dropIdleReadAhead() {
         segments.readAhead().endPeriod();

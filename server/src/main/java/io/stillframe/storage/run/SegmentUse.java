@@ -59,6 +59,11 @@ final class SegmentUse {
         return unreachable;
     }
 
+    /** Whether some file that is no longer used has yet to go. */
+    boolean hasRetiredFiles() {
+        return retired.stream().anyMatch(past -> !past.unused().isEmpty());
+    }
+
     private void change(Segment segment, int slices, long bytes) {
         Share old = shares.getOrDefault(segment, new Share(0, 0));
         Share share = new Share(old.slices() + slices, old.bytes() + bytes);
