@@ -33,6 +33,9 @@ public final class SimDisk implements NodeDisk {
     public final SimFolder log;
     public DiskUse use = ROOMY;
 
+    /** If it is set, the disk has this size, and what is free follows from the files of the log and the store. */
+    public long capacityBytes;
+
     private final WalOptions logOptions;
     private final UnaryOperator<Store> wrapStore;
     private final Map<Item, byte[]> items = new EnumMap<>(Item.class);
@@ -70,11 +73,20 @@ public final class SimDisk implements NodeDisk {
 
     /** The very same files as they are now, as a volume snapshot would bring them back after a reboot. */
     public SimDisk snapshot() {
-        SimDisk other = new SimDisk(logOptions, wrapStore, log.copy(), data.copy());
+        return snapshotWith(data);
+    }
+
+    private SimDisk snapshotWith(MemoryDisk stored) {
+        SimDisk other = new SimDisk(logOptions, wrapStore, log.copy(), stored.copy());
         other.items.putAll(items);
         other.hasStore = hasStore;
         other.copy = copy;
         return other;
+    }
+
+    /** This disk, as if its store had flushed nothing since the snapshot. */
+    public SimDisk withStoreOf(SimDisk snapshot) {
+        return snapshotWith(snapshot.data);
     }
 
     /** Puts this snapshot in another disk's place without a reboot. */
@@ -197,6 +209,11 @@ public final class SimDisk implements NodeDisk {
 
     @Override
     public DiskUse use() {
-        return use;
+        return capacityBytes == 0 ? use : new DiskUse(capacityBytes, capacityBytes - usedBytes());
+    }
+
+    public long usedBytes() {
+        return data.segmentBytes()
+                + log.files().values().stream().mapToLong(SimFile::size).sum();
     }
 }

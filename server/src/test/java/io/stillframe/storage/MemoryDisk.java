@@ -36,6 +36,10 @@ public final class MemoryDisk {
         return folder.flipSomeBit(random);
     }
 
+    public long segmentBytes() {
+        return folder.list().values().stream().mapToLong(Long::longValue).sum();
+    }
+
     Engine engine() {
         return engine;
     }

@@ -86,6 +86,7 @@ final class LoopParts implements Replica.Events {
     final Mending mending;
     final Inbox inbox;
     final Reads reads;
+    final Requests ofOneRange;
     final Transactions requests;
     final HeldLeases leases;
     final LocalTimelines timelines;
@@ -203,8 +204,8 @@ final class LoopParts implements Replica.Events {
                 comparisons);
 
         reads = new Reads(node, replicas, shared.store, clock, mending);
-        Requests ofOneRange =
-                new Requests(services, replicas, shared.store, reads, new EarlyReads(node, replicas, shared.store));
+        ofOneRange = new Requests(
+                services, replicas, shared.store, reads, new EarlyReads(node, replicas, shared.store), shared.room);
         requests = new Transactions(services, replicas, ofOneRange, shared.store, writer, config.courier());
         leases = new HeldLeases(replicas, clock);
         repairs = new LocalRepairs(new Workshop(

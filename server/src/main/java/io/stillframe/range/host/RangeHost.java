@@ -1,6 +1,7 @@
 package io.stillframe.range.host;
 
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.environment.Release;
 import io.stillframe.governor.Governor;
 import io.stillframe.governor.Urgency;
 import io.stillframe.protocol.ErrorCode;
@@ -103,7 +104,8 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     /** Reads the store, so it must be called off the range loop. The replicas then start on the loop. */
     public static RangeHost start(RangeHostConfig config) {
-        RangeStore stored = new RangeStore(config.store(), config.environment());
+        RangeStore stored =
+                new RangeStore(config.store(), config.environment(), () -> config.hasReached(Release.V0_7_1));
         RandomGenerator random = config.environment().newRandom();
         NodeParts shared = new NodeParts(config, random);
         RangeHost host = new RangeHost(shared, new LoopParts(config, shared, random, stored));
@@ -269,7 +271,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     @Override
     public CompletableFuture<LeaseTime> presentOfLeases() {
-        return CompletableFuture.completedFuture(leaseTime());
+        return parts.ofOneRange.presentOfLeases();
     }
 
     @Override

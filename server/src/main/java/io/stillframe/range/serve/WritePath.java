@@ -1,10 +1,14 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.WriteTrace;
+import io.stillframe.range.apply.LogRoom;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.hold.Access;
 import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.replica.Footprint;
 import io.stillframe.range.replica.LocalNode;
@@ -13,6 +17,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.LogForm;
+import io.stillframe.range.state.WriteCost;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +32,8 @@ final class WritePath {
     private final ReplicaTable replicas;
     private final WaitingRoom room;
     private final EarlyReads earlyReads;
+    private final LogRoom disk;
+    private final MemoryBudget held;
     private final PerLoop<CommitWait> commitWaits;
     private final LostReplies lostReplies;
     private final PerLoop<Turns> turns;
@@ -37,6 +44,7 @@ final class WritePath {
             ReplicaTable replicas,
             WaitingRoom room,
             EarlyReads earlyReads,
+            LogRoom disk,
             PerLoop<CommitWait> commitWaits,
             LostReplies lostReplies,
             PerLoop<Turns> turns) {
@@ -46,6 +54,8 @@ final class WritePath {
         this.replicas = replicas;
         this.room = room;
         this.earlyReads = earlyReads;
+        this.disk = disk;
+        this.held = node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS);
         this.commitWaits = commitWaits;
         this.lostReplies = lostReplies;
     }
@@ -96,6 +106,7 @@ final class WritePath {
     class PendingWrite extends Pending {
         final Footprint footprint;
         private final byte[] command;
+        private final WriteCost cost;
         private final boolean isAttempt;
         private final boolean isPrepare;
         private final @Nullable Span heldSpan;
@@ -110,6 +121,7 @@ final class WritePath {
             this.footprint = footprint;
             // A coordinator has seen that every node is upgraded, even if this one has not heard yet.
             this.command = routed.encode(routed instanceof LogCommand.OfTransaction ? LogForm.TAGGED : node.logForm());
+            this.cost = WriteCost.atMost(routed);
             this.isAttempt = routed instanceof LogCommand.Attempt;
             this.isPrepare = routed instanceof LogCommand.Prepare;
             this.heldSpan = routed instanceof LogCommand.HoldSpan hold ? hold.span() : null;
@@ -131,7 +143,18 @@ final class WritePath {
                     && replica.view().serves(key)
                     && clock.mayStampWrites()
                     && clock.stamp() >= notBefore
+                    && disk.admits(cost)
+                    && !lacksRoomToQueue(replica.heldKeys())
                     && tryLog(replica);
+        }
+
+        /** An increment of a key that adders hold becomes a hold itself. */
+        private boolean lacksRoomToQueue(HeldKeys keys) {
+            return isAttempt
+                    && keys.mayWrite()
+                    && held.isFull()
+                    && !LogCommand.isLargeWrite(command)
+                    && LogCommand.attemptIn(command).write().anyKey(key -> keys.accessTo(key) == Access.ADD);
         }
 
         /** The replica could stamp it now. Returns false if it must wait all the same. */
@@ -150,6 +173,7 @@ final class WritePath {
 
         final void log(Replica replica) {
             replica.countRequest(key);
+            disk.promise(cost);
             replica.propose(command, footprint, stamper, outcome -> onOutcome(outcome, commitWaits.of(replica)));
             stamp = replica.log.lastTimestamp();
             if (isPrepare) {
@@ -172,6 +196,7 @@ final class WritePath {
 
         /** Its entry has been applied or given up. The answer waits for cluster time to pass its stamp. */
         private void onOutcome(Response outcome, CommitWait commitWait) {
+            disk.release(cost);
             if (outcome.equals(HeldKeys.REFUSAL)) {
                 onHeld();
                 return;

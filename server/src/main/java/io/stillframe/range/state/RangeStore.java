@@ -53,14 +53,15 @@ public final class RangeStore {
                 NodeMemory.ofThisProcess().budget(NodeMemory.Share.RECEIPTS).limitBytes());
     }
 
-    public RangeStore(Store store, Environment environment) {
+    /** @param sharesAnchors whether every node can read holds that share their {@link Anchors} */
+    public RangeStore(Store store, Environment environment, BooleanSupplier sharesAnchors) {
         this(
                 store,
                 environment,
                 environment.memory().budget(NodeMemory.Share.RECEIPTS).limitBytes(),
                 environment.rangeLoops(),
                 () -> new Anchors(
-                        false,
+                        sharesAnchors.getAsBoolean(),
                         environment
                                 .memory()
                                 .budget(NodeMemory.Share.TRANSACTIONS)
