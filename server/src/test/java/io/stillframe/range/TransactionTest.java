@@ -111,6 +111,26 @@ class TransactionTest {
     }
 
     @Test
+    void aRetryAfterAMergeGetsItsResultsThoughOneRangeCouldNotHaveRewrittenSoMuch() {
+        List<Step> steps = new ArrayList<>();
+        for (String key : List.of("b", "c", "d", "m", "n")) {
+            cluster.put(key, "v".repeat(3_500_000));
+            steps.add(Step.expire(Key.of(key), Lifetime.of(Duration.ofHours(1))));
+        }
+        steps.add(new Step.Increment(A, 1));
+        Request.Attempt attempt = attempt(new Write(List.of(), steps, false).withAnchor(A));
+        Response.Written first = (Response.Written) cluster.ask(attempt);
+        cluster.change("a", new RangeChange.Merge(M));
+
+        assertThat(cluster.ask(attempt)).isInstanceOfSatisfying(Response.Written.class, again -> {
+            assertThat(again.timestamp()).isEqualTo(first.timestamp());
+            assertThat(again.results()).hasSize(6);
+            assertThat(again.results().getLast().value()).asString(UTF_8).isEqualTo("101");
+        });
+        assertThat(cluster.get("a")).isEqualTo("101");
+    }
+
+    @Test
     void incrementsReadsExportsAndSplitsPassATransactionThatWaitsForAnotherRange() {
         CompletableFuture<Response> stuck = stuckTransfer(30);
 

@@ -85,10 +85,40 @@ public final class WriteEvaluator {
         return timestamp > write.deadline() ? new Outcome.PastDeadline(timestamp, write.deadline()) : applySteps(write);
     }
 
-    /** The reply of a write that was applied at this timestamp, worked out again from the versions just before it. */
+    /**
+     * The reply of a write that was applied at this timestamp, worked out again from the versions just before it. It is the
+     * results or UNKNOWN, and never a refusal, which would say that nothing was written.
+     */
     public static Response replyOf(Write write, long timestamp, Function<Key, Version> before) {
-        Write steps = new Write(List.of(), write.steps(), write.continueOnError());
-        return apply(steps, timestamp, before, _ -> {}).toResponse();
+        List<Step> steps = write.steps();
+        if (!write.crossesGroups()) {
+            return redo(steps, timestamp, before);
+        }
+        // Its ranges may have merged since, and each had the limits of one write to itself. So has each key here.
+        Map<Key, List<Integer>> placesOfKeys = new LinkedHashMap<>();
+        for (int place = 0; place < steps.size(); place++) {
+            placesOfKeys
+                    .computeIfAbsent(steps.get(place).key(), _ -> new ArrayList<>(1))
+                    .add(place);
+        }
+        StepResult[] results = new StepResult[steps.size()];
+        for (List<Integer> places : placesOfKeys.values()) {
+            Response ofKey = redo(places.stream().map(steps::get).toList(), timestamp, before);
+            if (!(ofKey instanceof Response.Written written)) {
+                return ofKey;
+            }
+            for (int i = 0; i < places.size(); i++) {
+                results[places.get(i)] = written.results().get(i);
+            }
+        }
+        return new Response.Written(timestamp, true, List.of(results));
+    }
+
+    private static Response redo(List<Step> steps, long timestamp, Function<Key, Version> before) {
+        return apply(new Write(List.of(), steps, true), timestamp, before, _ -> {}) instanceof Outcome.Written written
+                ? written.toResponse()
+                : new Response.Failure(
+                        ErrorCode.UNKNOWN, "the write was applied, but its results cannot be worked out again");
     }
 
     /** The keys whose stored versions the write may look at. */
