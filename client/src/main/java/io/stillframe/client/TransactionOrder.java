@@ -1,6 +1,5 @@
 package io.stillframe.client;
 
-import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
@@ -18,12 +17,10 @@ final class TransactionOrder {
     private final Map<Key, NavigableMap<Long, WriteOperation<?>>> adding = new HashMap<>();
     private final Map<Key, NavigableMap<Long, WriteOperation<?>>> others = new HashMap<>();
 
-    /** For each of the write's keys, whether it only adds to it or tests its lower bound. */
+    /** For each of the write's keys, whether it only adds to it. Any condition depends on the order, even a lower bound. */
     static Map<Key, Boolean> usesOf(Write write) {
         Map<Key, Boolean> uses = new HashMap<>();
-        write.conditions()
-                .forEach(condition ->
-                        uses.merge(condition.key(), condition instanceof Condition.AtLeast, Boolean::logicalAnd));
+        write.conditions().forEach(condition -> uses.put(condition.key(), false));
         write.steps().forEach(step -> uses.merge(step.key(), step instanceof Step.Increment, Boolean::logicalAnd));
         return uses;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -119,6 +120,23 @@ class FarTransactionTest {
         }
 
         assertThat(cluster.result(Futures.all(stamps))).isSorted();
+    }
+
+    @Test
+    void aGuardSeesItsClientsEarlierCreditAndNotItsLaterDebit() {
+        AsyncClient client = cluster.client();
+        Write debit = new Write(List.of(), List.of(new Step.Increment(WEST, -1)), false);
+        List<Condition> covered = List.of(new Condition.AtLeast(WEST, 1));
+
+        client.write(adding(WEST, YONDER).withAnchor(WEST));
+        assertThat(cluster.result(client.write(debit.withConditions(covered))).applied())
+                .isTrue();
+
+        cluster.put("west", "1");
+        CompletableFuture<Response.Written> guarded =
+                client.write(adding(YONDER).withConditions(covered).withAnchor(WEST));
+        client.write(debit);
+        assertThat(cluster.result(guarded).applied()).isTrue();
     }
 
     @Test
