@@ -58,6 +58,10 @@ class LocalClusterTest {
             cli.json("node", "remove", cluster.id(0));
             assertThat(cli.json("node", "list").get("nodes")).hasSize(3);
             assertThat(cli.run("get", "key").out()).isEqualTo("value\n");
+
+            cli.json("local", "stop", "--dir", cluster.dir());
+            assertThat(cli.json("local", "start", "--dir", cluster.dir()).get("nodes"))
+                    .hasSize(3);
         }
     }
 

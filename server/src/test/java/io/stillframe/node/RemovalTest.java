@@ -10,8 +10,11 @@ import io.stillframe.protocol.Now;
 import io.stillframe.sim.SimDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node stops for good only on proof that names it. */
 class RemovalTest {
@@ -31,6 +34,33 @@ class RemovalTest {
         cluster.runFor(A_WHILE);
 
         assertThat(cluster.nodes).filteredOn(node -> !node.isUp()).containsExactly(leaving);
+        assertThat(keys).allMatch(key -> cluster.get(key).equals(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aClusterShrinksUnderCallsThatReachEveryNode(long seed) {
+        TestCluster cluster = new TestCluster(seed);
+        Collections.nCopies(6, "").forEach(zone -> cluster.add(zone).start());
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        cluster.awaitServing();
+        List<String> keys = cluster.fill(10);
+
+        for (int staying = 5; staying >= 3; staying--) {
+            TestNode leaving = cluster.nodes.get(staying);
+            leaving.closingTime = Duration.ofMillis(cluster.simulator.random().nextInt(100, 1000));
+            cluster.call(new Admin.DrainNode(leaving.id(), false));
+            cluster.eventually(
+                    "the drain",
+                    () -> cluster.result(leaving.node.ranges().replicas()).isEmpty());
+            cluster.call(new Admin.RemoveNode(leaving.id()));
+            for (int i = 0; i < 200; i++) {
+                cluster.nodes.subList(0, staying).forEach(node -> cluster.send(node, new Now()));
+                cluster.runFor(Duration.ofMillis(25));
+            }
+            assertThat(cluster.nodes).filteredOn(TestNode::isUp).isEqualTo(cluster.nodes.subList(0, staying));
+        }
         assertThat(keys).allMatch(key -> cluster.get(key).equals(key));
     }
 

@@ -1,11 +1,13 @@
 package io.stillframe.rpc.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.OpenFiles;
 import io.stillframe.machine.NettyEnvironment;
+import io.stillframe.meta.calls.Internal;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Network;
@@ -24,6 +26,7 @@ import io.stillframe.rpc.FrameKind;
 import io.stillframe.rpc.Frames;
 import io.stillframe.rpc.Hello;
 import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -343,6 +346,33 @@ class ServerConnectionTest implements AutoCloseable {
         wire.frameBytesMax = 0;
         wire.refusalOf(put(1));
         assertThat(wire.closed).isTrue();
+    }
+
+    @Example
+    void onlyARemovedCallerHearsTheWordsThatStopAnEarlierRelease() {
+        server.onCall(Internal.FindLeader.class, Role.NODE, _ -> Futures.failed(ErrorCode.UNAVAILABLE, Bans.REFUSAL));
+        Wire peer = new Wire(Role.NODE).greet(Hello.of(new Identity("blue", 2, 0), 0));
+
+        for (Bans.Verdict verdict : Bans.Verdict.values()) {
+            server.bans().follow(_ -> verdict);
+            peer.deliver(Frames.call(1, new Internal.FindLeader()));
+            assertThat(new String(peer.answers.removeLast(), ISO_8859_1).contains(Bans.REFUSAL))
+                    .as(verdict.name())
+                    .isEqualTo(verdict == Bans.Verdict.CALLER_REMOVED);
+        }
+    }
+
+    @Example
+    void aRemovedNodeOfVersion06MayStillLookForTheLeaderThatTellsItSo() {
+        server.onCall(Internal.FindLeader.class, Role.NODE, _ -> Futures.failed(ErrorCode.NOT_HERE, "handled"));
+        server.bans().follow(_ -> Bans.Verdict.CALLER_REMOVED);
+        Wire old =
+                new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, new Hello.Support(2, 2), "blue", 2, 0, 0, false));
+
+        old.deliver(Frames.call(1, new Internal.FindLeader()));
+
+        assertThat(old.lastRefusal()).isEqualTo(ErrorCode.NOT_HERE);
+        assertThat(old.refusalOf(put(1))).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     /** How many of the largest writes a new connection gets in before it is refused. */
