@@ -3,7 +3,6 @@ package io.stillframe.range;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
@@ -399,12 +398,43 @@ class TransactionTest {
 
         Response answer = cluster.ask(attempt(new Write(List.of(), steps, false).withAnchor(M)));
 
-        KnownIssue.expectedToFail(
-                "too many transactions",
-                () -> assertThat(answer)
-                        .matches(given -> given instanceof Response.Written
-                                || (given instanceof Response.Failure failure
-                                        && failure.code() == ErrorCode.TOOLARGE)));
+        assertThat(answer).isInstanceOf(Response.Written.class);
+    }
+
+    @Test
+    void oneThatWouldHoldMoreThanAnyMayIsTooLarge() {
+        cluster.change("c", cluster.splitAt("c"));
+        cluster.node(1).process.memory().budget(NodeMemory.Share.TRANSACTIONS).setLimitBytes(100_000);
+        List<Step> steps = new ArrayList<>(List.of(Step.delete(M)));
+        for (String key : List.of("a1", "a2", "a3", "a4", "c1", "c2", "c3")) {
+            cluster.put(key, "v".repeat(4_000_000));
+            steps.add(Step.expire(Key.of(key), Lifetime.of(Duration.ofHours(1))));
+        }
+
+        Response answer = cluster.ask(attempt(new Write(List.of(), steps, false).withAnchor(M)));
+
+        assertThat(((Response.Failure) answer).code()).isEqualTo(ErrorCode.TOOLARGE);
+        awaitNothingUnfinished();
+    }
+
+    @Test
+    void preparesOfManySmallKeysAreChargedForTheirHolds() {
+        MemoryBudget budget = cluster.node(1).process.memory().budget(NodeMemory.Share.TRANSACTIONS);
+        budget.setLimitBytes(200_000);
+        cluster.delayRequests(request -> request.routingKey().equals(X));
+
+        for (int number = 0; number < 20; number++) {
+            List<Step> steps = new ArrayList<>(List.of(Step.delete(M), Step.delete(X)));
+            for (int key = 0; key < 100; key++) {
+                steps.add(Step.delete(Key.of("a" + number + "/" + key)));
+            }
+            cluster.send(cluster.node(2), attempt(new Write(List.of(), steps, false).withAnchor(M)));
+        }
+        cluster.run(300);
+
+        assertThat(budget.heldBytes()).isBetween(200_000L, 260_000L);
+        cluster.delayRequests(_ -> false);
+        awaitNothingUnfinished();
     }
 
     /** It has prepared "a", and waits for the vote on "x". */

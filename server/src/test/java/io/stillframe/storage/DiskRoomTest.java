@@ -49,6 +49,19 @@ class DiskRoomTest {
     }
 
     @Test
+    void collectionWaitsWhileASnapshotKeepsWhatItHasFreed() {
+        long writtenBytes = subject.segmentBytesWritten();
+
+        try (Store.Snapshot _ = subject.store.snapshot()) {
+            subject.collectThrough(RUNS);
+            assertThat(subject.segmentBytesWritten() - writtenBytes).isLessThan(2 * writtenBytes / RUNS);
+        }
+
+        subject.collectThrough(RUNS);
+        assertThat(subject.store.collectedVersions()).isEqualTo((RUNS - 1) * KEYS);
+    }
+
+    @Test
     void garbageIsStillCollected() {
         subject.collectThrough(RUNS);
 

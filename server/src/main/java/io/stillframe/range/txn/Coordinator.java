@@ -35,6 +35,7 @@ final class Coordinator {
     final ReplicaTable replicas;
     final Requests requests;
     final ClusterClock clock;
+    final HoldRoom room;
     private final LocalNode node;
     private final Courier courier;
     private final Set<Transaction> unanswered = new LinkedHashSet<>();
@@ -48,7 +49,14 @@ final class Coordinator {
     private long lastNumber;
     private boolean sweeping;
 
-    Coordinator(Courier courier, ReplicaTable replicas, Requests requests, ClusterClock clock, LocalNode node) {
+    Coordinator(
+            Courier courier,
+            ReplicaTable replicas,
+            Requests requests,
+            ClusterClock clock,
+            LocalNode node,
+            HoldRoom room) {
+        this.room = room;
         this.courier = courier;
         this.loop = courier.loop();
         this.replicas = replicas;

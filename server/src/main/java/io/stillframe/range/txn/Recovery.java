@@ -1,12 +1,12 @@
 package io.stillframe.range.txn;
 
 import io.stillframe.environment.Knob;
-import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.TryId;
 import io.stillframe.range.apply.StoreWriter;
 import io.stillframe.range.hold.Decision;
+import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.hold.Hold;
 import io.stillframe.range.hold.Holds;
 import io.stillframe.range.replica.LocalNode;
@@ -18,9 +18,9 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -47,10 +47,10 @@ final class Recovery {
     private final LocalNode node;
     private final StoreWriter writer;
     private final Coordinator coordinator;
-    private final MemoryBudget budget;
+    private final HoldRoom room;
 
-    /** The replicas that have holds or decisions, with the bytes that each has been charged. */
-    private final Map<Replica, Long> charged = new LinkedHashMap<>();
+    /** The replicas that have holds or decisions. */
+    private final Set<Replica> charged = new LinkedHashSet<>();
 
     private final Set<Replica> searching = new HashSet<>();
 
@@ -59,25 +59,21 @@ final class Recovery {
 
     private boolean ticking;
 
-    Recovery(LocalNode node, StoreWriter writer, Coordinator coordinator, MemoryBudget budget) {
+    Recovery(LocalNode node, StoreWriter writer, Coordinator coordinator, HoldRoom room) {
         this.node = node;
         this.writer = writer;
         this.coordinator = coordinator;
-        this.budget = budget;
+        this.room = room;
     }
 
     void onChanged(Replica replica) {
-        long bytes = replica.isGone() ? 0 : replica.heldKeys().heapBytes();
-        if (bytes == 0 && charged.isEmpty()) {
+        HeldKeys held = replica.isGone() ? HeldKeys.NONE : replica.heldKeys();
+        if (held.heapBytes() > 0) {
+            charged.add(replica);
+        } else if (!charged.remove(replica)) {
             return;
         }
-        long before =
-                Objects.requireNonNullElse(bytes == 0 ? charged.remove(replica) : charged.put(replica, bytes), 0L);
-        if (bytes > before) {
-            budget.take(bytes - before);
-        } else {
-            budget.release(before - bytes);
-        }
+        room.onApplied(replica, held);
         if (!ticking && !charged.isEmpty()) {
             ticking = true;
             node.loop().schedule(TICK, this::tick);
@@ -87,7 +83,7 @@ final class Recovery {
     private void tick() {
         ticking = false;
         long now = coordinator.clock.now();
-        for (Replica replica : List.copyOf(charged.keySet())) {
+        for (Replica replica : List.copyOf(charged)) {
             onChanged(replica);
             long decidedBefore = now - node.valueOf(OVERDUE);
             long heldBefore = replica.hasWaiters()

@@ -1,7 +1,6 @@
 package io.stillframe.range.txn;
 
 import io.stillframe.environment.NodeMemory;
-import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -41,11 +40,11 @@ public final class Transactions {
         this.replicas = replicas;
         this.requests = requests;
         ClusterClock clock = services.shared().clock();
-        MemoryBudget held = node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS);
-        coordinator = new Coordinator(courier, replicas, requests, clock, node);
-        participant = new Participant(requests, store, held);
+        HoldRoom room = new HoldRoom(node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS));
+        coordinator = new Coordinator(courier, replicas, requests, clock, node, room);
+        participant = new Participant(requests, store, room);
         inquiries = new Inquiries(replicas, requests, writer, clock, coordinator::isLive);
-        recovery = new Recovery(node, writer, coordinator, held);
+        recovery = new Recovery(node, writer, coordinator, room);
     }
 
     /** Any thread. */

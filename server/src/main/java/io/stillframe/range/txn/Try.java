@@ -19,6 +19,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Proposal;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.range.state.WriteCost;
 import io.stillframe.range.state.WriteEvaluator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -239,7 +240,7 @@ final class Try implements Proposal.Stamper {
         LogCommand.Decide decision = new LogCommand.Decide(
                 id,
                 LogCommand.Attempt.of(transaction.attempt).with(rest),
-                spans,
+                recorded(spans),
                 falseAt,
                 refusal,
                 falseAt == 0 ? validBefore : Long.MAX_VALUE);
@@ -251,7 +252,20 @@ final class Try implements Proposal.Stamper {
         }
         coordinator.requests.propose(
                 new Proposal(decision, above + 1, Participant.patience(patient), this),
-                outcome -> coordinator.loop.execute(() -> onDecided(outcome, spans)));
+                coordinator.room.takeRegardless(
+                        id,
+                        WriteCost.atMost(decision).heapBytes(),
+                        outcome -> coordinator.loop.execute(() -> onDecided(outcome, spans))));
+    }
+
+    /** A scan is recorded whole. Its pieces have the bounds of every range that it crosses, so the request does not limit them. */
+    private List<Span> recorded(List<Span> spans) {
+        if (spanCheck == null || spans.isEmpty()) {
+            return spans;
+        }
+        List<Span> recorded = new ArrayList<>(spans.subList(0, prepared.size()));
+        transaction.attempt.write().scans().forEach(scan -> recorded.add(scan.span()));
+        return recorded;
     }
 
     @Override

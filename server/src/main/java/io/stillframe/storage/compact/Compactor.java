@@ -9,6 +9,7 @@ import io.stillframe.storage.run.Catalog;
 import io.stillframe.storage.run.Edit;
 import io.stillframe.storage.run.GcThreshold;
 import io.stillframe.storage.run.Run;
+import io.stillframe.storage.run.Slice;
 import io.stillframe.storage.run.StoreSizes;
 import io.stillframe.storage.run.Stored;
 import java.time.Duration;
@@ -93,7 +94,10 @@ final class Compactor {
             // Compactions leave segments sparse on their way, so repacking waits until they are done.
             return worked
                     || (room.hasRoomForStep()
-                            && commit(sizes.segmentBytes(), Repacking.prepare(catalog, stored, giveWay)));
+                            && commit(
+                                    sizes.segmentBytes(),
+                                    sizes.segmentBytes(),
+                                    Repacking.prepare(catalog, stored, giveWay)));
         });
         return atWork;
     }
@@ -226,7 +230,8 @@ final class Compactor {
     /** Returns whether the compaction is done. */
     private boolean advance(Compaction compaction, Stored stored) {
         Compaction.Step step = compaction.prepare(stored, threshold.get(), threshold.expiryGuard());
-        commit(step.bytesRead(), edit -> {
+        long outputBytes = step.output().stream().mapToLong(Slice::bytes).sum();
+        commit(step.bytesRead(), outputBytes, edit -> {
             if (compaction.apply(step, edit)) {
                 collectedVersions.addAndGet(step.dropped());
             }
@@ -234,10 +239,10 @@ final class Compactor {
         return compaction.isDone();
     }
 
-    private boolean commit(long stepBytes, @Nullable Consumer<Edit> change) {
+    private boolean commit(long stepBytes, long outputBytes, @Nullable Consumer<Edit> change) {
         if (change != null) {
             bytesRead += stepBytes;
-            room.onStep();
+            room.onStep(outputBytes);
             catalog.change(change, publish);
         }
         return change != null;

@@ -33,8 +33,9 @@ final class DiskRoom {
         return roomBytes - takenBytes.get() >= segmentBytes;
     }
 
-    void onStep() {
-        takenBytes.addAndGet(segmentBytes);
+    /** A large value can take a segment well beyond its size. */
+    void onStep(long outputBytes) {
+        takenBytes.addAndGet(Math.max(segmentBytes, outputBytes));
     }
 
     /** The first runs that can be joined. A segment of each stays on disk until the last of its rows has moved. */
