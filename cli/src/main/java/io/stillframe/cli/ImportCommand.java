@@ -8,6 +8,7 @@ import io.stillframe.importer.SortLimits;
 import io.stillframe.importer.SortedRows;
 import io.stillframe.importer.Spaces;
 import io.stillframe.protocol.StillframeException;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -86,10 +87,11 @@ final class ImportCommand extends ClusterAction {
 
     private SortedRows sort() throws IOException {
         boolean piped = file.equals(STANDARD_INPUT);
-        long size = (piped ? Path.of("/dev/stdin") : file).toFile().length();
+        File source = (piped ? Path.of("/dev/stdin") : file).toFile();
         try (InputStream in = piped ? System.in : new FileInputStream(file.toFile());
                 ProgressBar bar = new ProgressBar(err())) {
-            return ImportFile.sort(in, spaces, SortLimits.ofThisProcess(), new Reading(bar, size));
+            return ImportFile.sort(
+                    in, !source.isFile(), spaces, SortLimits.ofThisProcess(), new Reading(bar, source.length()));
         } catch (StillframeException refusal) {
             throw new Failure(fileName() + ": " + refusal.getMessage() + ". Nothing was imported.");
         }

@@ -12,13 +12,13 @@ record CsvFormat(CsvHeader header, Spaces spaces) implements TextFormat {
     /** The largest value, if it is all quotes. */
     private static final int FIELD_CHARS_MAX = 2 * Limits.VALUE_BYTES_MAX + (64 << 10);
 
-    /** Reads a whole file. The stream must support marks. */
-    void read(InputStream in, Sorter sorter) throws IOException {
-        int lines = header.linesAbove() + 1;
+    /** Reads a whole file, and returns how many line ends it has. The stream must support marks. */
+    long read(InputStream in, Sorter sorter) throws IOException {
+        int lines = header.linesAbove() + header.lines();
         for (int line = 0; line < lines; line++) {
             skipLine(in);
         }
-        read(in, lines, sorter);
+        return read(in, lines, sorter);
     }
 
     /**
@@ -48,14 +48,21 @@ record CsvFormat(CsvHeader header, Spaces spaces) implements TextFormat {
 
     @Override
     public void parse(byte[] text, int length, long linesBefore, RowBuffer rows) throws IOException {
-        CsvReader.CsvReaderBuilder dialect = CsvReader.builder()
-                .fieldSeparator(header.separator())
-                .trimWhitespacesAroundQuotes(allowsSpaceAroundQuotes())
+        new CsvRows(header, spaces, linesBefore, rows)
+                .read(
+                        dialect(header.separator(), allowsSpaceAroundQuotes()),
+                        new ByteArrayInputStream(text, 0, length));
+    }
+
+    /** The grammar of the header and the rows. {@link CsvRows} counts the fields, since a chunk has no header. */
+    static CsvReader.CsvReaderBuilder dialect(char separator, boolean spaceAroundQuotes) {
+        return CsvReader.builder()
+                .fieldSeparator(separator)
+                .trimWhitespacesAroundQuotes(spaceAroundQuotes)
                 .allowUnclosedQuote(false)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .maxBufferSize(FIELD_CHARS_MAX);
-        new CsvRows(header, spaces, linesBefore, rows).read(dialect, new ByteArrayInputStream(text, 0, length));
     }
 
     private boolean allowsSpaceAroundQuotes() {

@@ -33,6 +33,8 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
     private @Nullable String key;
     private @Nullable String value;
     private boolean blank;
+    private boolean saysKey;
+    private boolean saysValue;
 
     CsvRows(CsvHeader header, Spaces spaces, long linesBefore, RowBuffer rows) {
         this.header = header;
@@ -59,20 +61,29 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
         key = null;
         value = null;
         blank = true;
+        saysKey = false;
+        saysValue = false;
     }
 
     @Override
     protected void handleField(int column, char[] buffer, int offset, int length, boolean quoted) {
         String field = new String(buffer, offset, length);
         blank &= quoted ? field.isEmpty() : field.isBlank();
+        String name = strip(field);
+        saysKey |= name.equalsIgnoreCase("key");
+        saysValue |= name.equalsIgnoreCase("value");
         if (column == keyColumn) {
             key = quoted ? field : requireNoStraySpace(unpadded(field, column));
         } else if (column == valueColumn) {
             value = quoted ? field : unpadded(field, column);
         } else if (column >= header.names().size() && !field.isBlank()) {
-            throw bad("it has more fields than the header. Put quotes around a field that contains '"
-                    + header.separator() + "'");
+            throw tooManyFields();
         }
+    }
+
+    private StillframeException tooManyFields() {
+        return bad("it has more fields than the header. Put quotes around a field that contains '" + header.separator()
+                + "'. If every row ends with one, end the header with one too");
     }
 
     @Override
@@ -118,12 +129,25 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
         if (row.key() == null || row.value() == null) {
             throw bad("it has no field for the column '" + (row.key() == null ? "key" : "value") + "'");
         }
-        if (row.key().equalsIgnoreCase("key") && row.value().equalsIgnoreCase("value")) {
-            throw bad("it repeats the header. Take it out");
+        if (saysKey && saysValue && (isHeading(row.key()) || isHeading(row.value()))) {
+            throw bad("it repeats the header. Take it out, and give all rows the columns of the first");
+        }
+        // Even an empty surplus field may be the last column, pushed out by a separator inside a value.
+        if (getFieldCount() > header.width()) {
+            throw tooManyFields();
+        }
+        if (getFieldCount() < header.width()) {
+            throw bad(
+                    "it has fewer fields than the header: %d of %d. If the file is not cut short, give each empty field its '%c'"
+                            .formatted(getFieldCount(), header.width(), header.separator()));
         }
         byte[] keyBytes = bytesOf(row.key());
         byte[] valueBytes = bytesOf(row.value());
         rows.add(line(), keyBytes, valueBytes, Version.NEVER);
+    }
+
+    private boolean isHeading(String field) {
+        return header.names().contains(CsvHeader.nameOf(field));
     }
 
     private byte[] bytesOf(String field) {

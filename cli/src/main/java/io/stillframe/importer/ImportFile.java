@@ -33,10 +33,16 @@ public final class ImportFile {
 
     private ImportFile() {}
 
-    /** Throws {@link StillframeException} for the first bad line, or else for the least key that is repeated. */
-    public static SortedRows sort(InputStream source, Spaces spaces, SortLimits limits, Listener listener)
+    /**
+     * Throws {@link StillframeException} for the first bad line, or else for the least key that is repeated.
+     *
+     * @param isPipe whether its end may be where the program that wrote it failed
+     */
+    public static SortedRows sort(
+            InputStream source, boolean isPipe, Spaces spaces, SortLimits limits, Listener listener)
             throws IOException {
-        InputStream in = new BufferedInputStream(new Counted(source, listener), START_BYTES);
+        Counted counted = new Counted(source, listener);
+        InputStream in = new BufferedInputStream(counted, START_BYTES);
         if (Arrays.equals(peek(in, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
             in.skipNBytes(BYTE_ORDER_MARK.length);
         }
@@ -45,7 +51,13 @@ public final class ImportFile {
         try (Sorter sorter = new Sorter(limits)) {
             if (header != null) {
                 header.notes().forEach(listener::onNote);
-                new CsvFormat(header, spaces).read(in, sorter);
+                long lineEnds = new CsvFormat(header, spaces).read(in, sorter);
+                if (isPipe && !counted.isAtLineEnd) {
+                    sorter.awaitAll();
+                    throw BadInput.at(
+                            lineEnds + 1,
+                            "the pipe ends inside it, so the program before it may have failed. If the line is whole, save the text and import that file");
+                }
             } else {
                 requireJson(start);
                 readJson(in, sorter, listener);
@@ -84,6 +96,7 @@ public final class ImportFile {
 
         private final Listener listener;
         private long bytes;
+        private boolean isAtLineEnd;
 
         Counted(InputStream source, Listener listener) {
             super(source);
@@ -93,7 +106,10 @@ public final class ImportFile {
         @Override
         public int read(byte[] into, int at, int length) throws IOException {
             int read = in.read(into, at, Math.min(length, READ_BYTES_MAX));
-            bytes += Math.max(0, read);
+            if (read > 0) {
+                bytes += read;
+                isAtLineEnd = into[at + read - 1] == '\n' || into[at + read - 1] == '\r';
+            }
             listener.onRead(bytes);
             return read;
         }

@@ -9,6 +9,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -133,22 +134,27 @@ final class JsonLines {
         if (!parser.hasToken(JsonToken.VALUE_STRING)) {
             throw notBase64(name);
         }
-        String text = parser.getText();
+        // The base64 command and PostgreSQL both break long texts into lines.
+        String text = parser.getText().replace("\r", "").replace("\n", "");
+        byte[] bytes;
         try {
-            // The base64 command and PostgreSQL both break long texts into lines.
-            return Base64.getDecoder()
-                    .decode(
-                            text.indexOf('\n') < 0
-                                    ? text
-                                    : text.replace("\r", "").replace("\n", ""));
+            bytes = Base64.getDecoder().decode(text);
         } catch (IllegalArgumentException e) {
             throw notBase64(name);
         }
+        // The decoder needs no padding and drops spare bits, so it would take most plain words and numbers.
+        byte[] lastGroup = Arrays.copyOfRange(bytes, bytes.length - bytes.length % 3, bytes.length);
+        if (!text.endsWith(Base64.getEncoder().encodeToString(lastGroup))) {
+            throw notBase64(name);
+        }
+        return bytes;
     }
 
     private StillframeException notBase64(String name) {
         return BadInput.at(
-                line, "the " + name + " is not a string in base64. Encode it, or put plain text in a CSV file");
+                line,
+                "the " + name
+                        + " is not a string in base64. Encode it, with its padding, or put plain text in a CSV file");
     }
 
     /** In seconds, milliseconds or microseconds it would lie in 1970, and the key would vanish unnoticed. */

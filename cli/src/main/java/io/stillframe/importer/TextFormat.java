@@ -16,8 +16,8 @@ interface TextFormat {
     /** Any thread may call it. */
     void parse(byte[] text, int length, long linesBefore, RowBuffer rows) throws IOException;
 
-    /** Gives the sorter the rest of a file, of which these lines have been read. */
-    default void read(InputStream in, long linesRead, Sorter sorter) throws IOException {
+    /** Gives the sorter the rest of a file, of which these lines have been read. Returns how many line ends the file has. */
+    default long read(InputStream in, long linesRead, Sorter sorter) throws IOException {
         CompletableFuture<Long> lines = completedFuture(linesRead);
         byte[] rest = {};
         boolean more = true;
@@ -36,6 +36,7 @@ interface TextFormat {
             rest = Arrays.copyOfRange(text, length, filled);
             lines = submit(text, length, lines, sorter);
         }
+        return lines.join();
     }
 
     /** The array must have a byte after this one. */

@@ -45,6 +45,7 @@ class ImportFileTest implements ImportFile.Listener {
     private final List<String> notes = new ArrayList<>();
     private Spaces spaces = Spaces.CHECK;
     private int chunkBytes = 128;
+    private boolean isPipe;
 
     @ParameterizedTest
     @ValueSource(
@@ -56,13 +57,17 @@ class ImportFileTest implements ImportFile.Listener {
                 "Our accounts\n\nkey\tnote\tvalue\na\tfirst\t1\né\t\tx, y\n",
                 "key, value\na, 1\né, \"x, y\"\n",
                 "\"key\",\"value\"\n\"a\",\"1\"\n\"é\",\"x, y\"\n",
+                "\"key\", \"value\"\n\"a\", \"1\"\n\"é\", \"x, y\"\n",
+                "id,\"Customer\nname\",key,value,note\n1,Ann,a,1,\n2,Bob,é,\"x, y\",\n",
+                "key,value,\"Currency\r\n(EUR,USD)\"\r\na,1,EUR\r\né,\"x, y\",USD\r\n",
+                "\"A title:\nkey,value\n\"\nvalue,key\n1,a\n\"x, y\",é\n",
                 A + "\n" + B + "\n",
                 "\uFEFF// saved by hand\r\n" + B + "\r\n \r\n" + A,
                 A
                         + "\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r\r"
                         + B,
                 A
-                        + "\n{\n  \"value\": \"eCwg\\neQ\",\n  \"expires\": null,\n  \"more\": {\"key\": []},\n  \"key\": \"w6k=\"\n}\n\n\n\n\n\n\n\n"
+                        + "\n{\n  \"value\": \"eCwg\\neQ==\",\n  \"expires\": null,\n  \"more\": {\"key\": []},\n  \"key\": \"w6k=\"\n}\n\n\n\n\n\n\n\n"
             })
     void filesAsPeopleSaveThemGiveTheSameRows(String text) throws IOException {
         assertThat(read(text)).containsExactly(row("a", "1"), row("é", "x, y"));
@@ -77,6 +82,15 @@ class ImportFileTest implements ImportFile.Listener {
                 arguments("key,value,key\n", "line 1: two columns are named 'key'"),
                 arguments("title\nkey,value\na,\"1\n2\"\nb,x,y\n", "line 5: it has more fields"),
                 arguments("key,value\na,1\nb\n", "line 3: it has no field for the column 'value'"),
+                arguments("key,value,note\na,80,new\nb,1,200.50,\n", "line 3: it has more fields"),
+                arguments("key,value\na,80\nb,1,\n", "line 3: it has more fields"),
+                arguments("key,value,unit\na,80,EUR\nb,12", "line 3: it has fewer fields"),
+                arguments("a,\"1\nkey,value\nb,2\"\n", "line 1: it is neither"),
+                arguments("key,value,name\na,1,Ann\nvalue,key,name\n2,b,Bob\n", "line 3: it repeats the header"),
+                arguments("key,value,name\na,1,Ann\nkey,town,Value \nb,Oslo,2\n", "line 3: it repeats the header"),
+                arguments(A.replace("MQ==", "active"), "line 1: the value is not a string in base64"),
+                arguments(A.replace("MQ==", "100"), "line 1: the value is not a string in base64"),
+                arguments(A.replace("MQ==", "MR=="), "line 1: the value is not a string in base64"),
                 arguments("key,value\na,1\n,2\n", "line 3: the key is empty"),
                 arguments("key,value\na,1\nb,\"2\nc,3\n", "line 3: a quote is not closed"),
                 arguments("key, value\na, 1\nb, \"2\nc, 3\n", "line 3: a quote is not closed"),
@@ -94,7 +108,7 @@ class ImportFileTest implements ImportFile.Listener {
                 arguments(many + "{\"key\":\"user:1\",\"value\":\"\"}", "line 11: the key is not a string in base64"),
                 arguments(many + "{\"resolved\":\"7\"}", "line 11: it has no \"key\""),
                 arguments(many + "{\"key\":\"" + "a".repeat(200), "line 11: it is longer than any row"),
-                arguments(A.replace("ts\":\"5", "key\":\"Yg"), "line 1: it has \"key\" twice"),
+                arguments(A.replace("ts\":\"5", "key\":\"Yg=="), "line 1: it has \"key\" twice"),
                 arguments(A.replace("ts\":\"5", "expires\":\"1900000000000"), "line 1: \"expires\" is '1900000000000'"),
                 arguments("[" + A + "]", "line 1: it is a JSON array"));
     }
@@ -116,6 +130,15 @@ class ImportFileTest implements ImportFile.Listener {
     }
 
     @Test
+    void aPipeThatEndsInsideALineIsRefused() throws IOException {
+        isPipe = true;
+
+        assertThatThrownBy(() -> read("key,value\na,4775954\nb,477")).hasMessageStartingWith("line 3: the pipe ends");
+        assertThat(read("key,value\na,1\n")).containsExactly(row("a", "1"));
+        assertThat(read(A)).containsExactly(row("a", "1"));
+    }
+
+    @Test
     void everyCharacterOfUnicodeIsRead() throws IOException {
         String edges = new String(new int[] {0xFFFD, 0xFFFE, 0xFFFF, 0x10000, 0x1F3FF, 0x10FFFF}, 0, 6);
 
@@ -125,6 +148,7 @@ class ImportFileTest implements ImportFile.Listener {
     @Test
     void spacesAreDroppedOnlyOnRequest() throws IOException {
         assertThat(read("key,value\n\" a\", 1 \nb,\n")).containsExactly(row(" a", " 1 "), row("b", ""));
+        assertThat(read("key,value,\"Name, full\"\na, 1,Ann\n")).containsExactly(row("a", " 1"));
         spaces = Spaces.KEEP;
         assertThat(read("key,value\n a , 1\n")).containsExactly(row(" a ", " 1"));
         spaces = Spaces.TRIM;
@@ -237,7 +261,8 @@ class ImportFileTest implements ImportFile.Listener {
     }
 
     private SortedRows sort(byte[] file) throws IOException {
-        return ImportFile.sort(new ByteArrayInputStream(file), spaces, new SortLimits(dir, 3, chunkBytes, 12), this);
+        return ImportFile.sort(
+                new ByteArrayInputStream(file), isPipe, spaces, new SortLimits(dir, 3, chunkBytes, 12), this);
     }
 
     private List<Version> read(String text) throws IOException {
