@@ -24,9 +24,11 @@ import io.stillframe.runtime.Futures;
 import io.stillframe.security.Certificates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -181,6 +183,21 @@ class NamedUsersTest {
         assertThat(awaitLine("user:admin", "NoteBackupDeletion", "ok").toString())
                 .contains(id);
         assertThat(Files.readAllLines(dir.resolve("own.log")).getLast()).contains(id, "DeleteBackups", "\"ok\"");
+    }
+
+    @Test
+    void aClientWithoutTlsIsLoggedButNotWhatItSent() throws IOException, InterruptedException {
+        HostAndPort port = HostAndPort.from(cluster.resp(1));
+        try (Socket plain = new Socket(port.getHost(), port.getPort())) {
+            plain.getOutputStream().write("AUTH hunter2\r\n".getBytes(UTF_8));
+
+            Launcher.eventually(
+                    "it is logged",
+                    () -> lines("anonymous", "Connect", "refused").stream()
+                            .anyMatch(line -> line.get("from").asText().endsWith(":" + plain.getLocalPort())));
+        }
+        assertThat(lines("anonymous", "Connect", "refused").toString())
+                .doesNotContain("hunter2", HexFormat.of().formatHex("hunter2".getBytes(UTF_8)));
     }
 
     private static Path newUser(String name) throws IOException {

@@ -2,6 +2,7 @@ package io.stillframe.net;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -240,7 +241,7 @@ public final class Tls {
     /** A handler for an accepted channel. A handshake that stalls for 10 s fails. */
     public SslHandler newServerHandler(Channel accepted, ClientAuth clientAuth) {
         SocketAddress remote = accepted.remoteAddress();
-        SslHandler handler = contexts.server().newHandler(accepted.alloc());
+        ServerHandler handler = new ServerHandler(contexts.server().newEngine(accepted.alloc()));
         SSLEngine engine = handler.engine();
         switch (clientAuth) {
             case REQUIRE -> engine.setNeedClientAuth(true);
@@ -253,9 +254,27 @@ public final class Tls {
                 noteClient(engine.getSession(), handshake.getNow(), clientAuth);
             } else if (handshake.cause() instanceof SSLHandshakeException failure) {
                 noteRefusal(remote, "TLS failed: " + failure.getMessage());
+            } else if (handler.hasRead) {
+                // The cause may quote what was sent, which may be a password.
+                noteRefusal(remote, "TLS failed: the client does not speak it, or left during the handshake");
             }
         });
         return handler;
+    }
+
+    /** Tells a client that failed from a check of the port, which sends nothing. */
+    private static final class ServerHandler extends SslHandler {
+        boolean hasRead;
+
+        ServerHandler(SSLEngine engine) {
+            super(engine);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+            hasRead = true;
+            super.channelRead(context, message);
+        }
     }
 
     /** A handler for a dialled channel. */

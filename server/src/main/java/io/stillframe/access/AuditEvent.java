@@ -1,8 +1,11 @@
 package io.stillframe.access;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
@@ -10,6 +13,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.List;
@@ -50,9 +54,20 @@ public record AuditEvent(
             "LoadBatch");
 
     /** Writes only ASCII, so that no user's text can end a line or steer a terminal. */
-    private static final ObjectWriter WRITER = Json.MAPPER
+    private static final ObjectWriter WRITER = Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+
+    /** Takes passwords out of each string by itself. Keys are not strings, and stay exactly as they are. */
+    private static final ObjectWriter DETAILS_WRITER = Json.MAPPER
             .copy()
-            .registerModule(new SimpleModule().addSerializer(Key.class, ToStringSerializer.instance))
+            .registerModule(new SimpleModule()
+                    .addSerializer(Key.class, ToStringSerializer.instance)
+                    .addSerializer(String.class, new JsonSerializer<>() {
+                        @Override
+                        public void serialize(String text, JsonGenerator out, SerializerProvider unused)
+                                throws IOException {
+                            out.writeString(withoutPasswords(text, ""));
+                        }
+                    }))
             .writer()
             .with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
@@ -64,7 +79,7 @@ public record AuditEvent(
     }
 
     static AuditEvent start(String who, String from, String action, Object details) {
-        String json = URI_PASSWORD.matcher(toJson(details)).replaceAll("://");
+        String json = toJson(DETAILS_WRITER, details);
         String bounded =
                 json.length() <= DETAILS_LENGTH_MAX ? json : toJson(Map.of("beginning", cut(json, DETAILS_LENGTH_MAX)));
         return new AuditEvent(who, from, action, bounded, "started", null);
@@ -87,7 +102,7 @@ public record AuditEvent(
             return new AuditEvent(who, from, action, details, "ok", null);
         }
         String message = String.valueOf(Futures.unwrap(failure).getMessage());
-        String shown = cut(URI_PASSWORD.matcher(message).replaceAll("://"), REASON_LENGTH_MAX);
+        String shown = cut(withoutPasswords(message, details == null ? "" : details), REASON_LENGTH_MAX);
         return new AuditEvent(who, from, action, details, "failed", shown);
     }
 
@@ -116,9 +131,18 @@ public record AuditEvent(
         return text.length() <= lengthMax ? text : text.substring(0, lengthMax) + "...";
     }
 
+    /** What only looks like a password stays: all that is part of {@code keys}. */
+    private static String withoutPasswords(String text, String keys) {
+        return URI_PASSWORD.matcher(text).replaceAll(found -> keys.contains(found.group()) ? "$0" : "://");
+    }
+
     private static String toJson(Object value) {
+        return toJson(WRITER, value);
+    }
+
+    private static String toJson(ObjectWriter writer, Object value) {
         try {
-            return WRITER.writeValueAsString(value);
+            return writer.writeValueAsString(value);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }

@@ -39,6 +39,19 @@ class AuditFileTest {
     }
 
     @Test
+    void aKeyThatLooksLikeAUriIsLoggedExactlyAndAPasswordNever() {
+        String prefix = "https://shop.example:8443/users/ann@mail.example/";
+        String uri = "s3://id:pass/word@bucket/x";
+
+        AuditEvent event = AuditEvent.start("user:a", "here", "Restore", Map.of("prefix", Key.of(prefix), "uri", uri))
+                .ended(new IOException(uri + " has nothing under " + prefix));
+
+        assertThat(List.of(event.details(), event.reason()))
+                .allSatisfy(text ->
+                        assertThat(text).contains(prefix, "s3://bucket/x").doesNotContain("word"));
+    }
+
+    @Test
     void aLineThatWasCutShortSpoilsNoLaterOne() throws IOException {
         Path file = Files.writeString(dir.resolve("log"), "{\"time\":");
         for (String who : List.of("user:a", "user:b")) {
