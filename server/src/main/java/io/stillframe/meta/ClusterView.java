@@ -7,4 +7,8 @@ import java.util.List;
  *
  * @param release the {@code Upgrade#RELEASE} that every node is known to have
  */
-public record ClusterView(Settings settings, List<Member> members, List<Integer> metaVoters, int release) {}
+public record ClusterView(Settings settings, List<Member> members, List<Integer> metaVoters, int release) {
+    public long membersVersion() {
+        return members.stream().mapToLong(Member::version).max().orElse(0);
+    }
+}

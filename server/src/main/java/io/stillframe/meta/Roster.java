@@ -29,7 +29,7 @@ public final class Roster {
         metaVoters = saved.metaVoters();
         release = saved.release();
         putAll(saved.members());
-        membersVersion = highestVersion(saved.members());
+        membersVersion = saved.membersVersion();
     }
 
     /** Null if the node is unknown, or will never be back. */
@@ -138,7 +138,7 @@ public final class Roster {
             metaVoters = news.metaVoters();
             release = Math.max(release, news.release());
             putAll(news.members());
-            membersVersion = Math.max(membersVersion, highestVersion(news.members()));
+            membersVersion = Math.max(membersVersion, news.membersVersion());
             save.accept(view());
         }
     }
@@ -190,9 +190,5 @@ public final class Roster {
             }
         }
         members = next;
-    }
-
-    private static long highestVersion(List<Member> members) {
-        return members.stream().mapToLong(Member::version).max().orElse(0);
     }
 }

@@ -10,6 +10,7 @@ import io.stillframe.range.clock.Charter;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +23,16 @@ import org.slf4j.LoggerFactory;
 /** Reads and writes a node's small files on one thread, in order. Futures complete on the control loop. */
 final class NodeFiles {
     private static final Logger LOG = LoggerFactory.getLogger(NodeFiles.class);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
     private final NodeDisk disk;
     private final Executor worker;
     private final Loop loop;
     private @Nullable ClusterView unsavedView;
-    private boolean savingView;
+    private CompletableFuture<Void> viewWrite = CompletableFuture.allOf();
+    private @Nullable String viewFailure;
+    private Loop.@Nullable Timer viewRetry;
+    private volatile @Nullable ClusterView viewOnDisk;
     private volatile SavedTimelines timelinesAtStart = new SavedTimelines(Identity.FORMAT, List.of(), 0, null);
 
     // These belong to the worker.
@@ -93,6 +98,7 @@ final class NodeFiles {
             format = identity == null ? format : identity.format();
             SavedView peers = readIfSound(NodeDisk.Item.PEERS, SavedView.class, "peers");
             ClusterView view = peers == null ? null : peers.view();
+            viewOnDisk = view;
             if (identity == null
                     || (identity.founding() == null && !Objects.equals(identity.address(), blank.address()))) {
                 disk.claim();
@@ -127,28 +133,62 @@ final class NodeFiles {
         identityOnDisk = identity;
     }
 
-    /** Saves the view soon. If several come during one write, only the last is saved. */
+    /** Saves the view soon, and tries until it has. If several come during one write, only the last is saved. */
     void saveView(ClusterView view) {
         unsavedView = view;
-        if (savingView) {
-            return;
-        }
-        unsavedView = null;
-        savingView = true;
-        run(() -> write(view)).whenComplete((_, failure) -> {
-            savingView = false;
-            if (failure != null) {
-                LOG.warn("Could not save the list of peers: {}", Futures.messageOf(failure));
+        saveUnsavedView();
+    }
+
+    /** The same, but tells how the first try went. */
+    CompletableFuture<Void> saveViewNow(ClusterView view) {
+        unsavedView = view;
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        viewWrite = ended;
+        return run(() -> write(view)).thenAccept(_ -> {}).whenComplete((_, failure) -> {
+            if (failure == null) {
+                viewFailure = null;
+                unsavedView = view.equals(unsavedView) ? null : unsavedView;
+                loop.execute(this::saveUnsavedView);
+            } else {
+                onViewFailure(Futures.messageOf(failure));
             }
-            if (unsavedView != null) {
-                saveView(unsavedView);
-            }
+            ended.complete(null);
         });
     }
 
-    CompletableFuture<Void> saveViewNow(ClusterView view) {
-        unsavedView = null;
-        return run(() -> write(view)).thenAccept(_ -> {});
+    private void onViewFailure(String reason) {
+        if (viewFailure == null) {
+            LOG.warn("Could not save the peers and settings, and will try again: {}", reason);
+        }
+        viewFailure = reason;
+        if (viewRetry != null) {
+            viewRetry.cancel();
+        }
+        viewRetry = loop.schedule(RETRY_PAUSE, this::saveUnsavedView);
+    }
+
+    private void saveUnsavedView() {
+        if (unsavedView != null && viewWrite.isDone()) {
+            saveViewNow(unsavedView);
+        }
+    }
+
+    /** The view that a restart would find, if any. */
+    @Nullable
+    ClusterView viewOnDisk() {
+        return viewOnDisk;
+    }
+
+    /** Completes when the write of a view that is under way has ended, well or not. */
+    CompletableFuture<Void> afterViewWrite() {
+        return viewWrite.copy();
+    }
+
+    List<String> warnings() {
+        return viewFailure == null
+                ? List.of()
+                : List.of("cannot save the cluster's users, settings and members, and would start with older ones: "
+                        + viewFailure);
     }
 
     /** What {@link #load} found. */
@@ -178,6 +218,7 @@ final class NodeFiles {
     private ClusterView write(ClusterView view) throws IOException {
         shutOutEarlierReleases();
         disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(new SavedView(Identity.FORMAT, view, true)));
+        viewOnDisk = view;
         return view;
     }
 

@@ -127,6 +127,7 @@ final class Services implements AgentConfig.Host {
         ranges.watchFullDisks(frontDoor::hasFullDisk);
         replicas.courier().serveHereWith(frontDoor::serve);
         server.onPeerFrame(replicas::receive).onRequest(frontDoor::serve);
+        agent.reportWarnings(files::warnings);
         agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
         dateLastDoubt(loop);
         checkDisk();
@@ -224,6 +225,16 @@ final class Services implements AgentConfig.Host {
     @Override
     public CompletableFuture<Void> saveView(ClusterView view) {
         return files.saveViewNow(view);
+    }
+
+    @Override
+    public @Nullable ClusterView viewOnDisk() {
+        return files.viewOnDisk();
+    }
+
+    @Override
+    public CompletableFuture<Void> afterViewWrite() {
+        return files.afterViewWrite();
     }
 
     @Override

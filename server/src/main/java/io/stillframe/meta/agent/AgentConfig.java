@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an {@link Agent} needs.
@@ -70,5 +71,12 @@ public record AgentConfig(
 
         /** Completes on the control loop, once it is on disk. */
         CompletableFuture<Void> saveView(ClusterView view);
+
+        /** The view that a restart would find, if any. */
+        @Nullable
+        ClusterView viewOnDisk();
+
+        /** Completes on the control loop, when the write of a view that is under way has ended, well or not. */
+        CompletableFuture<Void> afterViewWrite();
     }
 }

@@ -1,6 +1,7 @@
 package io.stillframe.meta.agent;
 
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.ReportPeriod;
 import io.stillframe.protocol.ErrorCode;
@@ -87,13 +88,13 @@ final class Reporter {
         urgent = true;
     }
 
-    /** Completes once a report that began after this call has ended. */
+    /** Completes once a report that began after this call has ended, and the write of its news too. */
     CompletableFuture<Void> reportNow() {
         CompletableFuture<Void> report = nextReport;
         restNanos = 0;
         hurry();
         tick();
-        return report;
+        return report.thenCompose(_ -> config.host().afterViewWrite());
     }
 
     void tick() {
@@ -163,13 +164,15 @@ final class Reporter {
         Internal.ReportRanges ranges = rangeNews.after(
                 heardThrough,
                 RangeNews.pageSize(config.tuning(), config.roster().size()));
+        // The leader takes the versions as confirmed, so they must outlast a restart.
+        ClusterView saved = Objects.requireNonNullElseGet(config.host().viewOnDisk(), config.founding()::firstView);
         Internal.Report report = new Internal.Report(
                 config.self().id(),
                 config.self().address(),
                 config.self().zone(),
                 config.ranges().now(),
-                config.roster().membersVersion(),
-                config.roster().settings().version(),
+                saved.membersVersion(),
+                saved.settings().version(),
                 figures.apply(gauges.load()),
                 digest,
                 ranges.changed(),
