@@ -9,6 +9,7 @@ import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.Errand;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A command's connection to a cluster. Calls block, and move to another node when one fails. For one thread. */
@@ -27,6 +29,9 @@ final class Remote implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration RETRY_TIME = Duration.ofSeconds(10);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+    /** Long enough for a node to restart, and for a permit to expire. */
+    private static final Duration DOUBT_TIME = Duration.ofSeconds(30);
 
     /** A name that takes longer is still dialled, once it has been looked up. */
     private static final Duration LOOKUP_PATIENCE = Duration.ofMillis(250);
@@ -57,7 +62,10 @@ final class Remote implements AutoCloseable {
         return call(call, CALL_TIMEOUT);
     }
 
-    /** Every operator's call is safe to repeat. Fails at once if no node serves, since waiting would rarely help. */
+    /**
+     * Fails at once if no node serves, since waiting would rarely help. A call that may have changed something waits for
+     * its outcome, and fails only with UNKNOWN unless it learns that nothing was done.
+     */
     <R> R call(Call<R> call, Duration timeout) {
         return call(call, timeout, RETRY_TIME);
     }
@@ -68,31 +76,35 @@ final class Remote implements AutoCloseable {
     }
 
     private <R> R call(Call<R> call, Duration timeout, Duration retryTime) {
-        Polling sinceFirstFailure = null;
-        while (true) {
-            String address = servingNode();
-            try {
-                return Futures.await(caller.call(address, call, timeout));
-            } catch (StillframeException e) {
-                chosen = null;
-                lastFailed = address;
-                sinceFirstFailure = sinceFirstFailure == null ? new Polling() : sinceFirstFailure;
-                if (!Futures.isTransient(e) || sinceFirstFailure.hasLasted(retryTime)) {
-                    throw e;
-                }
-                Futures.await(Futures.delay(loop, RETRY_PAUSE));
-            }
-        }
+        return persist(call, retryTime, () -> caller.wayTo(List.of(servingNode()), timeout));
     }
 
     /** For a call that a node takes before it serves. It waits a little for nodes that are still starting. */
     <R> R callAnyNode(Call<R> call) {
-        return Futures.await(Futures.retry(
-                loop,
-                RETRY_TIME,
-                RETRY_PAUSE,
-                Futures::isTransient,
-                () -> lookUp().thenCompose(all -> caller.callAny(all, call, CALL_TIMEOUT))));
+        return persist(call, RETRY_TIME, () -> caller.wayTo(Futures.await(lookUp()), CALL_TIMEOUT));
+    }
+
+    private <R> R persist(Call<R> call, Duration retryTime, Supplier<Errand.Way> findWay) {
+        Errand<R> errand = new Errand<>(call);
+        Polling sinceFirstFailure = null;
+        while (true) {
+            Errand.Way way = null;
+            try {
+                way = findWay.get();
+                return Futures.await(errand.attempt(way));
+            } catch (StillframeException e) {
+                lastFailed = chosen == null ? lastFailed : chosen;
+                chosen = null;
+                sinceFirstFailure = sinceFirstFailure == null ? new Polling() : sinceFirstFailure;
+                boolean outOfTime = errand.isInDoubt()
+                        ? sinceFirstFailure.hasLasted(DOUBT_TIME)
+                        : way == null || sinceFirstFailure.hasLasted(retryTime);
+                if (outOfTime || !errand.isWorthRepeating(e)) {
+                    throw errand.giveUp(e);
+                }
+                Futures.await(Futures.delay(loop, RETRY_PAUSE));
+            }
+        }
     }
 
     /** One attempt at one node, which ends if that falls silent. Any thread may make it. */

@@ -7,6 +7,7 @@ import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,7 +101,7 @@ final class RepairCommand extends ClusterAction {
     private RepairReport carryOut(RepairRanges request) throws InterruptedException {
         String told = null;
         while (true) {
-            RepairReport report = cluster().callAnyNode(request);
+            RepairReport report = step(request, /* begun= */ told != null);
             if (report.waitingFor() == null) {
                 return report;
             }
@@ -110,6 +111,14 @@ final class RepairCommand extends ClusterAction {
                         + told + ".");
             }
             Thread.sleep(PAUSE);
+        }
+    }
+
+    private RepairReport step(RepairRanges request, boolean begun) {
+        try {
+            return cluster().callAnyNode(request);
+        } catch (StillframeException e) {
+            throw begun ? request.inDoubt(e.getMessage()) : e;
         }
     }
 

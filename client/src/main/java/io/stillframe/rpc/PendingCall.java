@@ -108,9 +108,13 @@ final class PendingCall<R> {
     }
 
     @SuppressWarnings("unchecked") // The reply type is read from the call's own declaration.
+    static <R> R replyTo(Call<R> call, byte[] json) {
+        return (R) Json.fromBytes(json, REPLY_TYPES.get(call.getClass()));
+    }
+
     private void onReply(byte[] json) {
         try {
-            result.complete((R) Json.fromBytes(json, REPLY_TYPES.get(call.getClass())));
+            result.complete(replyTo(call, json));
         } catch (StillframeException e) {
             result.completeExceptionally(e);
         }

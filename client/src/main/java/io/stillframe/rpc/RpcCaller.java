@@ -85,6 +85,16 @@ public final class RpcCaller implements AutoCloseable {
         return pending.result;
     }
 
+    /** The way of {@link #callAny}, for an {@link Errand}. */
+    public Errand.Way wayTo(List<String> addresses, Duration timeout) {
+        return new Errand.Way() {
+            @Override
+            public <T> CompletableFuture<T> send(Call<T> call) {
+                return callAny(addresses, call, timeout);
+            }
+        };
+    }
+
     /** The addresses that a client was given, for use on this caller's loop. */
     public Seeds seeds(List<String> addresses) {
         return new Seeds(network, loop, addresses);

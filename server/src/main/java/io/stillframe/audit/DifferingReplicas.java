@@ -4,6 +4,7 @@ import io.stillframe.audit.Mismatches.Mismatch;
 import io.stillframe.meta.Cluster;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.range.DamageWatch;
@@ -20,14 +21,35 @@ public final class DifferingReplicas {
     private static final Duration REPORT_PAUSE = Duration.ofSeconds(5);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final int RANGES_NAMED_MAX = 10;
+    private static final String SUBJECT = "trust";
 
     /** Says that a node's replica is right, where no majority agrees. Those that differ from it are copied again. */
-    public record TrustReplica(long range, int node) implements Call<Call.Ok> {}
+    public record TrustReplica(long range, int node) implements Directive<Call.Ok> {
+        @Override
+        public String subject() {
+            return SUBJECT;
+        }
+
+        @Override
+        public int decider() {
+            return node;
+        }
+    }
 
     record TrustOwnReplica(long range, int node) implements Call<Call.Ok> {}
 
     /** Lets a node copy all its replicas that wait because nothing can confirm them. */
-    public record TrustUncompared(int node) implements Call<Trusted> {}
+    public record TrustUncompared(int node) implements Directive<Trusted> {
+        @Override
+        public String subject() {
+            return SUBJECT;
+        }
+
+        @Override
+        public int decider() {
+            return node;
+        }
+    }
 
     record TrustOwnUncompared(int node) implements Call<Trusted> {}
 

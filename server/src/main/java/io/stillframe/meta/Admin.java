@@ -3,6 +3,7 @@ package io.stillframe.meta;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.UnsettledPeriod;
 import java.util.List;
@@ -13,18 +14,65 @@ public final class Admin {
     private Admin() {}
 
     /**
+     * These may take an hour, so they run side by side. A later one ends an earlier one's move of the same range.
+     *
+     * @param <R> the reply
+     */
+    public interface OnRanges<R> extends Directive<R> {
+        @Override
+        default String subject() {
+            return "ranges";
+        }
+
+        @Override
+        default boolean takesTurns() {
+            return false;
+        }
+    }
+
+    /**
      * Forms a cluster from the node's join list, unless there is one, and answers once it serves.
      *
      * @param nodes how many nodes an operator has started, all of which must answer; 0 if not stated
      */
-    public record Init(int nodes) implements Call<Formed> {
+    public record Init(int nodes) implements Directive<Formed> {
+        @Override
+        public String subject() {
+            return "founding";
+        }
+
+        @Override
+        public int decider() {
+            return RECEIVER;
+        }
+
+        @Override
+        public boolean toleratesCopies() {
+            return true;
+        }
+
         public Init() {
             this(0);
         }
     }
 
     /** The same, but a cluster that it forms serves nothing until a restore of all keys is complete. */
-    public record InitForRestore(int nodes) implements Call<Formed> {
+    public record InitForRestore(int nodes) implements Directive<Formed> {
+        @Override
+        public String subject() {
+            return "founding";
+        }
+
+        @Override
+        public int decider() {
+            return RECEIVER;
+        }
+
+        @Override
+        public boolean toleratesCopies() {
+            return true;
+        }
+
         public InitForRestore() {
             this(0);
         }
@@ -93,16 +141,41 @@ public final class Admin {
     public record Nodes(List<NodeStatus> nodes) {}
 
     /** Starts moving a node's replicas and leases to others, or with {@code undo} lets it take them again. */
-    public record DrainNode(int id, boolean undo) implements Call<NodeStatus> {}
+    public record DrainNode(int id, boolean undo) implements Directive<NodeStatus> {
+        @Override
+        public String subject() {
+            return "node " + id;
+        }
+    }
 
     /** Forgets a node for good. Refused while it is live and holds replicas, or while a range cannot do without it. */
-    public record RemoveNode(int id) implements Call<Call.Ok> {}
+    public record RemoveNode(int id) implements Directive<Call.Ok> {
+        @Override
+        public String subject() {
+            return "node " + id;
+        }
+    }
 
     /**
      * Tells every node that this one is gone for good, so that none waits for its word after a reboot. It needs no
      * metadata leader, and is refused if the node answers.
      */
-    public record DeclareLost(int id) implements Call<DeclaredLost> {}
+    public record DeclareLost(int id) implements Directive<DeclaredLost> {
+        @Override
+        public String subject() {
+            return "node " + id;
+        }
+
+        @Override
+        public int decider() {
+            return RECEIVER;
+        }
+
+        @Override
+        public boolean toleratesCopies() {
+            return true;
+        }
+    }
 
     public record DeclaredLost(int lost, List<Integer> unreachable) {}
 
@@ -133,16 +206,16 @@ public final class Admin {
             long requestsPerSecond) {}
 
     /** Makes each key start a range. Answers with those ranges. */
-    public record SplitRanges(List<Key> keys) implements Call<RangeList> {}
+    public record SplitRanges(List<Key> keys) implements OnRanges<RangeList> {}
 
     /** Makes each key start a range, and spreads the ranges over the nodes. It is quick while they are empty. */
-    public record SpreadRanges(List<Key> keys) implements Call<Call.Ok> {}
+    public record SpreadRanges(List<Key> keys) implements OnRanges<Call.Ok> {}
 
     /** Removes the boundary at the key, moving replicas first if need be. Answers with the range that holds the key. */
-    public record MergeRanges(Key key) implements Call<RangeList> {}
+    public record MergeRanges(Key key) implements OnRanges<RangeList> {}
 
     /** Moves the lease of the key's range to a node, giving it a replica first if need be. Answers with that range. */
-    public record MoveLease(Key key, int to) implements Call<RangeList> {}
+    public record MoveLease(Key key, int to) implements OnRanges<RangeList> {}
 
     /** Asks when cluster time may not have been the time of day, within the retained history. */
     public record ListUnsettled() implements Call<Unsettled> {}
@@ -156,5 +229,10 @@ public final class Admin {
     public record SettingInfo(String name, String value, String defaultValue, String meaning) {}
 
     /** Changes a setting, and answers once the live nodes have it. */
-    public record SetSetting(String name, String value) implements Call<SettingInfo> {}
+    public record SetSetting(String name, String value) implements Directive<SettingInfo> {
+        @Override
+        public String subject() {
+            return "setting " + name;
+        }
+    }
 }

@@ -2,6 +2,7 @@ package io.stillframe.meta;
 
 import io.stillframe.access.User;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Key;
 import java.util.List;
 import java.util.SortedMap;
@@ -11,10 +12,21 @@ public final class UserCalls {
     private UserCalls() {}
 
     /** Makes a user, or replaces all its rights. */
-    public record SetUser(String name, List<Key> read, List<Key> write, boolean admin) implements Call<UserChanged> {}
+    public record SetUser(String name, List<Key> read, List<Key> write, boolean admin)
+            implements Directive<UserChanged> {
+        @Override
+        public String subject() {
+            return "user " + name;
+        }
+    }
 
     /** The name can never be used again, since its certificates stay valid. */
-    public record RevokeUser(String name) implements Call<UserChanged> {}
+    public record RevokeUser(String name) implements Directive<UserChanged> {
+        @Override
+        public String subject() {
+            return "user " + name;
+        }
+    }
 
     /** The change is durable, and in force on all nodes but these. */
     public record UserChanged(List<Integer> unconfirmedNodes) {}

@@ -340,6 +340,7 @@ class UpgradeGateTest {
         TestNode first = cluster.nodes.getFirst();
         cluster.send(first, new Admin.Init());
         cluster.simulator.await("the founding", Duration.ofMinutes(1), () -> first.id() == 1);
+        cluster.simulator.await("its services", Duration.ofMinutes(1), first.node.cluster()::isDone);
     }
 
     private boolean isUpgraded(TestNode node) {

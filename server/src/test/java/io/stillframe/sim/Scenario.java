@@ -2,6 +2,7 @@ package io.stillframe.sim;
 
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.node.AddressScenario;
+import io.stillframe.node.CommandScenario;
 import io.stillframe.node.CrowdedScenario;
 import io.stillframe.node.OutageScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
@@ -56,6 +57,8 @@ public enum Scenario {
     OUTAGE,
     /** Whole nodes that are all killed after splits and merges, and replay their ranges at different speeds. */
     REPLAY,
+    /** Whole nodes that are paused or killed just as an operator's command is on its way. */
+    COMMANDS,
     /** Two clusters that share one collection, under random commands. */
     COLLECTION;
 
@@ -95,6 +98,7 @@ public enum Scenario {
             case OUTAGE -> new OutageScenario(simulator).run();
             case REPLAY -> new ReplayScenario(simulator).run();
             case REPAIR -> new RepairScenario(simulator).run();
+            case COMMANDS -> new CommandScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();

@@ -14,7 +14,7 @@ public final class ImportCalls {
     private ImportCalls() {}
 
     /** Even with another {@code requestId}, it answers with an unfinished job that imports the same rows. */
-    public record StartImport(long requestId, Span span, ImportedFile file) implements Call<JobInfo> {}
+    public record StartImport(long requestId, Span span, ImportedFile file) implements JobCalls.Start {}
 
     /** Names a job together with its rows, so that no other file's get into it. */
     public record Ticket(long job, long checksum) {}

@@ -1,6 +1,7 @@
 package io.stillframe.backup.api;
 
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.util.List;
@@ -17,6 +18,36 @@ public final class JobCalls {
 
     private JobCalls() {}
 
+    /** Starts a job. A second copy finds that job by the request's id. */
+    public interface Start extends Directive<JobInfo> {
+        long requestId();
+
+        @Override
+        default String subject() {
+            return "request " + requestId();
+        }
+
+        @Override
+        default boolean toleratesCopies() {
+            return true;
+        }
+
+        @Override
+        default String doubt() {
+            return "the job may or may not have started, so see `stillframe job list` before you go on";
+        }
+    }
+
+    /** Changes the course of a job. */
+    public interface Steer extends Directive<JobInfo> {
+        long job();
+
+        @Override
+        default String subject() {
+            return "job " + job();
+        }
+    }
+
     public record CreateBackup(
             long requestId,
             String uri,
@@ -27,7 +58,7 @@ public final class JobCalls {
             boolean takeOver,
             @Nullable Pace pace,
             boolean fingerprint)
-            implements Call<JobInfo> {
+            implements Start {
         public CreateBackup(
                 long requestId,
                 String uri,
@@ -51,7 +82,7 @@ public final class JobCalls {
             Key prefix,
             @Nullable String cluster,
             boolean acceptIncomplete)
-            implements Call<JobInfo> {
+            implements Start {
         public StartRestore(
                 long requestId, String uri, @Nullable String keyFile, long asOf, Key prefix, @Nullable String cluster) {
             this(requestId, uri, keyFile, asOf, prefix, cluster, false);
@@ -74,7 +105,7 @@ public final class JobCalls {
             @Nullable String cluster,
             boolean follow,
             boolean acceptIncomplete)
-            implements Call<JobInfo> {
+            implements Start {
         public RestoreCluster(
                 long requestId,
                 String uri,
@@ -87,34 +118,54 @@ public final class JobCalls {
     }
 
     /** Restores the newest state, and keeps it closed and up to date with the collection until it is promoted. */
-    public record StartStandby(StartRestore restore) implements Call<JobInfo> {}
+    public record StartStandby(StartRestore restore) implements Start {
+        @Override
+        public long requestId() {
+            return restore.requestId();
+        }
+    }
 
     /**
      * Has a standby open its keys. It first applies what the collection still has, unless {@code atOnce}. It answers
      * without waiting for that.
      */
-    public record PromoteJob(long job, boolean atOnce) implements Call<JobInfo> {}
+    public record PromoteJob(long job, boolean atOnce) implements Steer {}
 
     /** Rolls the live keys under a prefix back to the backup's. */
-    public record ReplaceKeys(StartRestore restore) implements Call<JobInfo> {}
+    public record ReplaceKeys(StartRestore restore) implements Start {
+        @Override
+        public long requestId() {
+            return restore.requestId();
+        }
+    }
 
     /** Counts what {@link ReplaceKeys} would change, and changes nothing. */
-    public record DryRunReplace(StartRestore restore) implements Call<JobInfo> {}
+    public record DryRunReplace(StartRestore restore) implements Start {
+        @Override
+        public long requestId() {
+            return restore.requestId();
+        }
+    }
 
     /** Restores the keys with this prefix in place of their own. */
-    public record RestoreInto(StartRestore restore, Key into) implements Call<JobInfo> {}
+    public record RestoreInto(StartRestore restore, Key into) implements Start {
+        @Override
+        public long requestId() {
+            return restore.requestId();
+        }
+    }
 
     /** Hashes the cluster's keys and values. The completed job carries the result. */
-    public record StartFingerprint(long requestId, long asOf) implements Call<JobInfo> {}
+    public record StartFingerprint(long requestId, long asOf) implements Start {}
 
     public record ShowJob(long job) implements Call<JobInfo> {}
 
-    public record PauseJob(long job) implements Call<JobInfo> {}
+    public record PauseJob(long job) implements Steer {}
 
-    public record ResumeJob(long job) implements Call<JobInfo> {}
+    public record ResumeJob(long job) implements Steer {}
 
     /** A cancelled restore still shows as running until it has erased its rows. */
-    public record CancelJob(long job) implements Call<JobInfo> {}
+    public record CancelJob(long job) implements Steer {}
 
     public record ShowCoverage(long job) implements Call<Coverage> {}
 

@@ -2,6 +2,7 @@ package io.stillframe.backup.api;
 
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Origin;
 import org.jspecify.annotations.Nullable;
 
@@ -15,5 +16,10 @@ public final class RecoveryCalls {
             implements Call<Admin.Unsettled> {}
 
     /** Says that this cluster takes the place of the one that it was restored from, and is no drill. */
-    public record DeclareSuccessor(boolean undo) implements Call<Origin> {}
+    public record DeclareSuccessor(boolean undo) implements Directive<Origin> {
+        @Override
+        public String subject() {
+            return "succession";
+        }
+    }
 }

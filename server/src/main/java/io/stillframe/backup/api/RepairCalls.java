@@ -2,7 +2,7 @@ package io.stillframe.backup.api;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.util.List;
@@ -29,7 +29,26 @@ public final class RepairCalls {
             boolean acceptEmpty,
             boolean destroyed,
             boolean dryRun)
-            implements Call<RepairReport> {
+            implements Directive<RepairReport> {
+        @Override
+        public String subject() {
+            return "repair";
+        }
+
+        @Override
+        public int decider() {
+            return RECEIVER;
+        }
+
+        @Override
+        public boolean toleratesCopies() {
+            return true;
+        }
+
+        @Override
+        public String doubt() {
+            return "the repair may be partly done, so run the same command again";
+        }
 
         public RepairRanges withDryRun(boolean only) {
             return new RepairRanges(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, only);

@@ -2,6 +2,7 @@ package io.stillframe.backup.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Timestamp;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,18 @@ import org.jspecify.annotations.Nullable;
 /** Recurring backups. Every call is safe to retry. */
 public final class ScheduleCalls {
     private ScheduleCalls() {}
+
+    /**
+     * All have one subject, since some name a schedule by its id and others by its collection.
+     *
+     * @param <R> the reply
+     */
+    public interface OnSchedules<R> extends Directive<R> {
+        @Override
+        default String subject() {
+            return "schedules";
+        }
+    }
 
     /**
      * Cron expressions are in UTC and have five fields, or six with the seconds first.
@@ -32,7 +45,7 @@ public final class ScheduleCalls {
             boolean continuous,
             @Nullable Pace pace,
             boolean fingerprint)
-            implements Call<ScheduleInfo> {
+            implements OnSchedules<ScheduleInfo> {
         public CreateSchedule(
                 long requestId,
                 String uri,
@@ -45,22 +58,22 @@ public final class ScheduleCalls {
     }
 
     /** The same with fulls that are merged. It is a call of its own, so that an earlier release refuses it. */
-    public record CreateMergingSchedule(CreateSchedule schedule) implements Call<ScheduleInfo> {}
+    public record CreateMergingSchedule(CreateSchedule schedule) implements OnSchedules<ScheduleInfo> {}
 
     /** Starts no more backups until it is resumed. Running ones go on, and its history stays held. */
-    public record PauseSchedule(long schedule) implements Call<ScheduleInfo> {}
+    public record PauseSchedule(long schedule) implements OnSchedules<ScheduleInfo> {}
 
-    public record ResumeSchedule(long schedule, boolean takeOver) implements Call<ScheduleInfo> {}
+    public record ResumeSchedule(long schedule, boolean takeOver) implements OnSchedules<ScheduleInfo> {}
 
     /**
      * Gives a collection, and the schedule that writes to it, a new key.
      *
      * @param keyFile the present key, without which the call is refused
      */
-    public record ChangeKey(String uri, @Nullable String keyFile, String newKeyFile) implements Call<Call.Ok> {}
+    public record ChangeKey(String uri, @Nullable String keyFile, String newKeyFile) implements OnSchedules<Call.Ok> {}
 
     /** Starts no more backups. Running ones go on, and the collection stays as it is. */
-    public record DropSchedule(long schedule) implements Call<Call.Ok> {}
+    public record DropSchedule(long schedule) implements OnSchedules<Call.Ok> {}
 
     public record ListSchedules() implements Call<ScheduleList> {}
 

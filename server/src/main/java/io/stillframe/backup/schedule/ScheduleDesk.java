@@ -181,7 +181,7 @@ final class ScheduleDesk {
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
         String clusterId = term.cluster().clusterId();
         return requireOnEveryNode(next)
-                .thenCompose(_ -> ask(
+                .thenCompose(_ -> change(
                         old,
                         archive -> archive.ownership()
                                 .changeKey(
@@ -189,7 +189,11 @@ final class ScheduleDesk {
                                         EncryptionKey.read(Path.of(call.newKeyFile())),
                                         call.newKeyFile(),
                                         random)))
-                .thenCompose(id -> passKeyOn(next.withId(id)))
+                .thenCompose(id -> passKeyOn(next.withId(id))
+                        .exceptionallyCompose(failure -> Futures.failed(
+                                ErrorCode.UNKNOWN,
+                                "the key has changed, but its schedule may not have it: "
+                                        + Futures.messageOf(failure))))
                 // The key may have changed even if no answer came.
                 .whenComplete((_, _) -> store.all().forEach(schedule -> store.doubt(schedule.id())))
                 .thenApply(_ -> new Call.Ok());
@@ -240,16 +244,26 @@ final class ScheduleDesk {
 
     private CompletableFuture<Location> claim(Location location, boolean takeOver) {
         Claim claim = new Claim(term, takeOver);
-        return ask(location, archive -> location.withId(claim.makeOn(archive)));
+        Function<Archive, Location> work = archive -> location.withId(claim.makeOn(archive));
+        return takeOver ? change(location, work) : ask(location, work);
     }
 
     /** The operator is waiting, so an outage is a refusal too. */
     private <T> CompletableFuture<T> ask(Location location, Function<Archive, T> work) {
+        return visit(location, work, ErrorCode.ERR);
+    }
+
+    /** A request that got no answer may still have changed the collection. */
+    private <T> CompletableFuture<T> change(Location location, Function<Archive, T> work) {
+        return visit(location, work, ErrorCode.UNKNOWN);
+    }
+
+    private <T> CompletableFuture<T> visit(Location location, Function<Archive, T> work, ErrorCode onOutage) {
         CompletableFuture<T> answer = term.archives().call(location, work);
         return Futures.withTimeout(term.cluster().loop(), answer, CHECK_TIMEOUT, "checking " + location.uri())
                 .exceptionally(failure -> {
-                    throw new StillframeException(
-                            ErrorCode.ERR, Trouble.of(failure).reason());
+                    Trouble trouble = Trouble.of(failure);
+                    throw new StillframeException(trouble.fatal() ? ErrorCode.ERR : onOutage, trouble.reason());
                 });
     }
 

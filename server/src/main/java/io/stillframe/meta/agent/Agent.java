@@ -15,11 +15,13 @@ import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.leader.DirectoryStore;
 import io.stillframe.meta.leader.Leader;
 import io.stillframe.meta.leader.LeaderCalls;
+import io.stillframe.meta.leader.LeaderDirectives;
 import io.stillframe.meta.leader.RangeSurvey;
 import io.stillframe.meta.time.ClusterTime;
 import io.stillframe.meta.time.Timekeeper;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindLeaders;
 import io.stillframe.protocol.FindNodes;
@@ -28,6 +30,7 @@ import io.stillframe.protocol.Now;
 import io.stillframe.protocol.NowIn;
 import io.stillframe.range.MetaLease;
 import io.stillframe.range.Ranges;
+import io.stillframe.rpc.Errand;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.server.Bans;
 import io.stillframe.runtime.Futures;
@@ -90,6 +93,7 @@ public final class Agent implements Cluster, AutoCloseable {
         answerPeers();
         answerLookups(new RouteFinder(this, ranges, roster, link));
         LeaderCalls.forward(this);
+        config.server().directives().relayBy(new DirectiveRelay(this));
         new WaitCalls(this, roster, link).register(config.host(), timekeeper, this::warnings);
         watchSettings(settings -> {
             config.store()
@@ -125,6 +129,7 @@ public final class Agent implements Cluster, AutoCloseable {
                 config.caller(),
                 config.host().isSingleNode());
         calls.register();
+        LeaderDirectives.serve(started, loop(), config.random().nextLong());
         started.noteUnsettled(timekeeper.doubt());
         started.addWarnings(timekeeper::warnings);
         started.addWarnings(started::reportedWarnings);
@@ -286,6 +291,9 @@ public final class Agent implements Cluster, AutoCloseable {
     /** Any thread may call this, with the caller's loop. */
     <R> CompletableFuture<R> callPeer(RpcCaller caller, Loop loop, int node, Call<R> call, Duration timeout) {
         String address = roster.addressOf(node);
+        if (address != null && call instanceof Directive && hasReached(Release.V0_7_1)) {
+            return Errand.once(call, caller.wayTo(List.of(address), timeout));
+        }
         return address == null
                 ? Futures.on(loop, Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " has no known address"))
                 : watched(address, caller.call(node, address, call, timeout));

@@ -7,8 +7,10 @@ import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.leader.Leader;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.RunOnce;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -56,8 +58,15 @@ final class LeaderLink {
         /** The term in which it is on its way, or 0. */
         long sentInTerm;
 
+        /** How many of its copies a leader may have acted on. */
+        int copiesOut;
+
         Waiting(Call<R> call) {
             this.call = call;
+        }
+
+        boolean mayHaveChanged() {
+            return copiesOut > 0 && (call instanceof Directive || call instanceof RunOnce);
         }
     }
 
@@ -142,7 +151,7 @@ final class LeaderLink {
         for (Waiting<?> entry : List.copyOf(waiting)) {
             if (Math.min(nowNanos - entry.sinceNanos, nowNanos - doubtSinceNanos) > LEADERLESS_NANOS_MAX) {
                 entry.answer.completeExceptionally(new StillframeException(
-                        ErrorCode.UNAVAILABLE,
+                        entry.mayHaveChanged() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
                         "the metadata group has no leader; ranges that have a majority still serve. Start a majority of"
                                 + " its nodes, or all of them if one has rebooted (its log says what it waits for): "
                                 + String.join(", ", roster.seeds())
@@ -167,10 +176,22 @@ final class LeaderLink {
     }
 
     private <R> void send(Waiting<R> entry) {
+        if (entry.copiesOut > 0 && entry.call instanceof Directive<R> bare && !bare.toleratesCopies()) {
+            entry.answer.completeExceptionally(
+                    new StillframeException(ErrorCode.UNKNOWN, "the metadata leader was lost before it answered"));
+            return;
+        }
+        entry.copiesOut++;
         long sentInTerm = term;
         entry.sentInTerm = sentInTerm;
-        deliver(entry.call).whenComplete((reply, failure) -> {
-            if (failure == null || Futures.codeOf(failure) != ErrorCode.NOT_HERE) {
+        deliver(entry).whenComplete((reply, failure) -> {
+            if (failure != null
+                    && Futures.codeOf(failure) != ErrorCode.NOT_HERE
+                    && entry.copiesOut > 1
+                    && entry.mayHaveChanged()) {
+                entry.answer.completeExceptionally(
+                        new StillframeException(ErrorCode.UNKNOWN, Futures.messageOf(failure)));
+            } else if (failure == null || Futures.codeOf(failure) != ErrorCode.NOT_HERE) {
                 Futures.into(entry.answer).accept(reply, failure);
             } else if (entry.sentInTerm == sentInTerm) {
                 entry.sentInTerm = 0;
@@ -180,12 +201,19 @@ final class LeaderLink {
     }
 
     /** Fails with NOT_HERE if the leader was not reached, or did not stay leader. */
-    private <R> CompletableFuture<R> deliver(Call<R> call) {
+    private <R> CompletableFuture<R> deliver(Waiting<R> entry) {
+        Call<R> call = entry.call;
         Leader local = localLeader.get();
         if (leader == cluster.nodeId() && local != null) {
             return Futures.on(cluster.loop(), local.answer(call));
         }
         return cluster.call(leader, Handlers.wrap(call), ANSWER_TIMEOUT)
+                .whenComplete((_, failure) -> {
+                    // A leader's own refusal comes as an answer.
+                    if (failure != null && Futures.codeOf(failure) != ErrorCode.UNKNOWN) {
+                        entry.copiesOut--;
+                    }
+                })
                 .exceptionallyCompose(failure -> Futures.isTransient(failure)
                         ? Futures.failed(ErrorCode.NOT_HERE, Futures.messageOf(failure))
                         : CompletableFuture.failedFuture(failure))

@@ -7,6 +7,7 @@ import io.stillframe.meta.Member;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.placement.RangeFigures;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Now;
@@ -61,7 +62,22 @@ public final class Internal {
             int from, List<Integer> nodes, @Nullable List<String> warnings) {}
 
     /** Passes on an operator's word that a node is gone for good. */
-    public record NoteLost(int node) implements Call<Call.Ok> {}
+    public record NoteLost(int node) implements Directive<Call.Ok> {
+        @Override
+        public String subject() {
+            return "loss of node " + node;
+        }
+
+        @Override
+        public int decider() {
+            return RECEIVER;
+        }
+
+        @Override
+        public boolean toleratesCopies() {
+            return true;
+        }
+    }
 
     /** Gives the address of a member that may have joined while the receiver was away. */
     public record Introduce(Member member) implements Call<Call.Ok> {}

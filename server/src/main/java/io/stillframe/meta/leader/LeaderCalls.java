@@ -77,12 +77,18 @@ public final class LeaderCalls {
         cluster.handle(
                 Admin.MergeRanges.class,
                 Role.ADMIN,
-                merge -> cluster.callLeader(new Locate(merge.key(), 1))
-                        .thenCompose(found -> startsRange(merge.key(), found)
-                                ? cluster.callLeader(merge)
-                                : Futures.failed(
-                                        ErrorCode.ERR,
-                                        "there is no boundary at " + merge.key() + "; see `stillframe range list`")));
+                merge -> requireBoundary(merge, cluster::callLeader).thenCompose(_ -> cluster.callLeader(merge)));
+    }
+
+    static CompletableFuture<Void> requireBoundary(
+            Admin.MergeRanges merge, Function<Locate, CompletableFuture<Locate.Reply>> directory) {
+        return directory
+                .apply(new Locate(merge.key(), 1))
+                .thenCompose(found -> startsRange(merge.key(), found)
+                        ? CompletableFuture.allOf()
+                        : Futures.failed(
+                                ErrorCode.ERR,
+                                "there is no boundary at " + merge.key() + "; see `stillframe range list`"));
     }
 
     private static boolean startsRange(Key key, Locate.Reply found) {
@@ -128,7 +134,7 @@ public final class LeaderCalls {
         leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
         leader.handle(
                 Admin.SpreadRanges.class,
-                call -> leader.rangeCommands.splitAndScatter(call.keys(), true).thenApply(_ -> new Call.Ok()));
+                call -> leader.rangeCommands.spread(call.keys()).thenApply(_ -> new Call.Ok()));
         handleOnceLoaded(Admin.MergeRanges.class, call -> leader.rangeCommands.merge(call.key()));
         handleOnceLoaded(Admin.MoveLease.class, call -> leader.rangeCommands.moveLease(call.key(), call.to()));
     }

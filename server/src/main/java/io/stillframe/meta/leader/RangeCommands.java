@@ -72,7 +72,16 @@ final class RangeCommands {
     CompletableFuture<Admin.RangeList> split(List<Key> keys) {
         keys.forEach(RangeCommands::checkBoundary);
         List<Key> sorted = List.copyOf(new TreeSet<>(keys));
-        return operations.splitAll(sorted, true).thenApply(_ -> rangesOf(sorted));
+        return begun(operations.splitAll(sorted, true)).thenApply(_ -> rangesOf(sorted));
+    }
+
+    CompletableFuture<Void> spread(List<Key> keys) {
+        return begun(splitAndScatter(keys, true));
+    }
+
+    /** A change that is given up may have taken some of its steps, and its last may still be under way. */
+    private static CompletableFuture<Void> begun(CompletableFuture<Void> change) {
+        return change.exceptionallyCompose(failure -> Futures.failed(ErrorCode.UNKNOWN, Futures.messageOf(failure)));
     }
 
     CompletableFuture<Void> splitInPlace(List<Key> sortedKeys, boolean pinned) {
@@ -130,7 +139,7 @@ final class RangeCommands {
                     }
                     DirectoryEntry left = directory.endingAt(boundary);
 
-                    return placer.command(right, new Move.MergeLeft((left == null ? right : left).voters()));
+                    return begun(placer.command(right, new Move.MergeLeft((left == null ? right : left).voters())));
                 })
                 .thenApply(_ -> rangesOf(List.of(boundary)));
     }
@@ -152,12 +161,16 @@ final class RangeCommands {
         }
         return awaitWilling(node)
                 .thenCompose(_ -> rangeAt(key))
-                .thenCompose(state -> state.voters().contains(node)
-                        ? CompletableFuture.<Void>completedFuture(null)
-                        : placer.command(state, new Move.Relocate(votersWith(state, member), true)))
-                .thenCompose(_ -> rangeAt(key))
-                .thenCompose(state -> placer.command(state, new Move.MoveLease(node)))
+                .thenCompose(state -> begun(giveReplica(state, member)
+                        .thenCompose(_ -> rangeAt(key))
+                        .thenCompose(moved -> placer.command(moved, new Move.MoveLease(node)))))
                 .thenApply(_ -> rangesOf(List.of(key)));
+    }
+
+    private CompletableFuture<Void> giveReplica(DirectoryEntry state, Member member) {
+        return state.voters().contains(member.id())
+                ? CompletableFuture.allOf()
+                : placer.command(state, new Move.Relocate(votersWith(state, member), true));
     }
 
     CompletableFuture<Void> moveMetaLease(int node) {

@@ -12,12 +12,17 @@ import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Network;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.RunOnce;
+import io.stillframe.protocol.RunOnce.Outcome;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.TakePermit;
 import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -26,9 +31,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +61,7 @@ public final class RpcServer implements AutoCloseable {
     final Loop cargoLoop;
 
     private final ServerNetwork network;
+    private final Directives directives;
     private final Map<String, CallHandler> callHandlers = new ConcurrentHashMap<>();
     private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
             (_, reply) -> reply.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is not serving data yet"));
@@ -63,7 +71,12 @@ public final class RpcServer implements AutoCloseable {
     private record CallHandler(Class<?> type, Role least, Answerer answerer) {}
 
     private interface Answerer {
-        CompletableFuture<?> answer(Pass caller, byte[] json, ByteBuffer cargo);
+        CompletableFuture<?> answer(Pass caller, byte[] json, ByteBuffer cargo, Manner manner);
+    }
+
+    /** How a call that is allowed gets to its handler. */
+    private interface Manner {
+        CompletableFuture<?> run(Call<?> call, Supplier<CompletableFuture<?>> handler);
     }
 
     public RpcServer(Environment environment, Self self) {
@@ -82,6 +95,7 @@ public final class RpcServer implements AutoCloseable {
         clients = new ClientCount(ClientCount.affordable(memory, OpenFiles.NATIVE_CLIENTS));
         cargoLoop = environment.newLoop("cargo");
         largeRequests = environment.newWorkers("large-request", 1);
+        directives = new Directives(self, environment.newRandom().nextLong(), nanoTime);
     }
 
     public AuditLog auditLog() {
@@ -118,11 +132,15 @@ public final class RpcServer implements AutoCloseable {
         CallHandler added = new CallHandler(
                 type,
                 least,
-                (caller, json, cargo) -> CompletableFuture.completedFuture(json)
+                (caller, json, cargo, manner) -> CompletableFuture.completedFuture(json)
                         .thenComposeAsync(
                                 _ -> {
                                     C call = decode(type, json, cargo);
-                                    return caller.call(call, least, self.nodeId(), () -> handler.apply(call));
+                                    return caller.call(
+                                            call,
+                                            least,
+                                            self.nodeId(),
+                                            () -> manner.run(call, () -> Futures.attempt(() -> handler.apply(call))));
                                 },
                                 executor));
         callHandlers.merge(type.getSimpleName(), added, (old, _) -> {
@@ -141,6 +159,10 @@ public final class RpcServer implements AutoCloseable {
 
     public Bans bans() {
         return bans;
+    }
+
+    public Directives directives() {
+        return directives;
     }
 
     public RpcServer listen(String address) {
@@ -176,7 +198,44 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
-    CompletableFuture<?> answer(Pass caller, String name, byte[] json, ByteBuffer cargo) {
+    CompletableFuture<?> answer(Pass caller, BooleanSupplier callerWaits, String name, byte[] json, ByteBuffer cargo) {
+        if (name.equals(TakePermit.class.getSimpleName())) {
+            return decodeAside(TakePermit.class, json).thenCompose(request -> {
+                handlerFor(caller, request.kind());
+                return directives.permit(request);
+            });
+        }
+        if (name.equals(RunOnce.class.getSimpleName())) {
+            caller.requireRole(Role.ADMIN, name);
+            return decodeAside(RunOnce.class, json).thenCompose(attempt -> runOnce(caller, attempt));
+        }
+        Manner manner = (call, handler) -> call instanceof Directive<?> directive
+                ? directives.runBare(directive, callerWaits, handler)
+                : handler.get();
+        return handlerFor(caller, name).answerer.answer(caller, json, cargo, manner);
+    }
+
+    /** Rights and the audit log go by the call inside. Its refusal is logged as a failure, but travels as a reply. */
+    private CompletableFuture<Outcome> runOnce(Pass caller, RunOnce attempt) {
+        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        Manner manner = (call, handler) -> call instanceof Directive<?>
+                ? directives
+                        .run(attempt, handler)
+                        .whenComplete(Futures.into(outcome))
+                        .thenApply(Outcome::replyOrThrow)
+                : Futures.failed(ErrorCode.ERR, attempt.kind() + " takes no permit");
+        return handlerFor(caller, attempt.kind())
+                .answerer
+                .answer(caller, Json.toBytes(attempt.call()), ByteBuffer.allocate(0), manner)
+                .handle((_, failure) -> outcome.isDone() ? outcome : CompletableFuture.<Outcome>failedFuture(failure))
+                .thenCompose(Function.identity());
+    }
+
+    private <C> CompletableFuture<C> decodeAside(Class<C> type, byte[] json) {
+        return CompletableFuture.supplyAsync(() -> Json.fromBytes(json, type), largeRequests);
+    }
+
+    private CallHandler handlerFor(Pass caller, String name) {
         CallHandler handler = callHandlers.get(name);
         if (handler == null) {
             throw new StillframeException(
@@ -184,7 +243,7 @@ public final class RpcServer implements AutoCloseable {
                     "the node does not serve " + name + ": it is starting, or of an older version");
         }
         caller.requireRole(handler.least, name);
-        return handler.answerer.answer(caller, json, cargo);
+        return handler;
     }
 
     private static <C> C decode(Class<C> type, byte[] json, ByteBuffer cargo) {

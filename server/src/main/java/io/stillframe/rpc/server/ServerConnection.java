@@ -277,7 +277,7 @@ final class ServerConnection implements Network.Receiver {
             onEnd.run();
             return;
         }
-        Futures.attempt(() -> server.answer(pass, name, json, cargo)
+        Futures.attempt(() -> server.answer(pass, () -> phase != Phase.CLOSED, name, json, cargo)
                         .thenApply(reply -> Frames.reply(id, server.self.now(), readable(reply))))
                 .whenComplete((frame, failure) -> {
                     backlog.finish(cost);

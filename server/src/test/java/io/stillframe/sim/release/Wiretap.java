@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The network of a node that reports the previous release. It fails the run at a frame which that release cannot read. */
 public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier isMember) implements ServerNetwork {
     /** New calls whose senders expect the previous release to refuse them. So here they are refused too. */
-    private static final Set<String> PROBES = Set.of("AskLag");
+    private static final Set<String> PROBES = Set.of("AskLag", "TakePermit");
 
     @Override
     public Connection connect(String address, Loop loop, Receiver receiver) {
@@ -45,10 +45,13 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
     }
 
     private static byte[] withUnknownName(byte[] call) {
-        ByteReader in = atName(call);
-        byte[] renamed = call.clone();
-        renamed[in.skip(in.readInt())] = '?';
-        return renamed;
+        ByteReader in = new ByteReader(call);
+        return FrameKind.read(in)
+                .start(call.length + 1)
+                .writeVarint(in.readVarint())
+                .writeString(in.readString() + "?")
+                .writeBytes(in.readBytes())
+                .toBytes();
     }
 
     private static ByteReader atName(byte[] call) {

@@ -1,0 +1,18 @@
+package io.stillframe.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/** Asks a {@link Directive}'s decider for leave to send it. This changes nothing. */
+public record TakePermit(String kind, int decider) implements Call<TakePermit.Reply> {
+    /** There is no permit while some node may run 0.7.0. The directive then goes as it is. */
+    public record Reply(@Nullable Permit permit) {}
+
+    /**
+     * Good for one attempt, for a few seconds, and only with its issuer. No two are equal.
+     *
+     * @param issuer one term of a metadata leader, or one run of a node
+     * @param issuedNanos on the issuer's own monotonic clock
+     * @param receipts the number of the issuer's latest receipt
+     */
+    public record Permit(long issuer, long issuedNanos, long receipts) {}
+}

@@ -1,0 +1,182 @@
+package io.stillframe.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import io.stillframe.environment.Release;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.UserCalls;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
+import io.stillframe.sim.SimProcess;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A fault strikes the node that an operator's command is sent to. {@link CommandScenario} tries many more. */
+class LateCommandsTest {
+    private static final Duration PAUSE = Duration.ofSeconds(15);
+    private static final String RETENTION = "history.retention";
+    private static final Admin.SetSetting SHORTEN = new Admin.SetSetting(RETENTION, "10s");
+    private static final Admin.SetSetting LENGTHEN = new Admin.SetSetting(RETENTION, "5h");
+    private static final ScheduleCalls.CreateSchedule CREATE =
+            new ScheduleCalls.CreateSchedule(1, "/backups", null, "@daily", null, 0);
+
+    private final TestCluster cluster = new TestCluster();
+    private final SimProcess terminal = cluster.simulator.newMachine("terminal").start();
+    private final RpcCaller caller = new RpcCaller(terminal, terminal.newLoop("command"), Self.OPERATOR);
+    private TestNode leader;
+    private TestNode follower;
+
+    @Test
+    void anOldSettingDoesNotComeBack() {
+        form(Release.CURRENT);
+        undoDuringAPause(SHORTEN, LENGTHEN);
+        assertThat(retention()).isEqualTo("5h");
+    }
+
+    @Test
+    void aUsersOldRightsDoNotComeBack() {
+        form(Release.CURRENT);
+        undoDuringAPause(
+                new UserCalls.SetUser("ann", List.of(), List.of(), true),
+                new UserCalls.SetUser("ann", List.of(), List.of(), false));
+        assertThat(cluster.call(new UserCalls.ListUsers()).users().get("ann").admin())
+                .isFalse();
+    }
+
+    @Test
+    void aDroppedScheduleDoesNotComeBack() {
+        form(Release.CURRENT);
+        undoDuringAPause(CREATE, new ScheduleCalls.DropSchedule(1));
+        assertThat(schedules()).isEmpty();
+    }
+
+    @Test
+    void aResumedScheduleIsNotPausedAgain() {
+        form(Release.CURRENT);
+        long id = cluster.call(CREATE).schedule();
+        undoDuringAPause(new ScheduleCalls.PauseSchedule(id), new ScheduleCalls.ResumeSchedule(id, false));
+        assertThat(schedules()).singleElement().matches(schedule -> !schedule.paused());
+    }
+
+    @Test
+    void theCallOfAnOldCommandLineThatHasHungUpDoesNothing() {
+        form(Release.CURRENT);
+        whenSent(SHORTEN, 0, () -> follower.freeze(PAUSE));
+        assertThat(catchThrowable(() -> cluster.result(wayTo(follower).send(SHORTEN))))
+                .isNotNull();
+        cluster.result(wayTo(leader).send(LENGTHEN));
+        cluster.runFor(PAUSE);
+
+        assertThat(retention()).isEqualTo("5h");
+    }
+
+    @Test
+    void duringAnUpgradeACommandThatMayHaveArrivedIsNotSentAgain() {
+        form(Release.V0_7_0);
+        Errand<?> errand = new Errand<>(SHORTEN);
+        whenSent(SHORTEN, 0, () -> follower.freeze(PAUSE));
+        Throwable failure = failedAttempt(errand, follower);
+
+        assertThat(errand.isWorthRepeating(failure)).isFalse();
+        assertThat(errand.giveUp(failure)).hasMessageContainingAll("may or may not", "when it resumes");
+    }
+
+    @Test
+    void aJobThatMayHaveStartedIsNotReportedAsRefused() {
+        form(Release.CURRENT);
+        JobCalls.StartFingerprint start = new JobCalls.StartFingerprint(1, JobCalls.NEWEST);
+        Errand<?> errand = new Errand<>(start);
+        whenSent(start, 1, () -> {
+            follower.freeze(PAUSE);
+            cluster.simulator.after(Duration.ofSeconds(1).toNanos(), follower::kill);
+        });
+        failedAttempt(errand, follower);
+        Throwable last = failedAttempt(errand, follower);
+
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs()).hasSize(1);
+        assertThat(Futures.codeOf(last)).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(errand.giveUp(last)).hasMessageContaining("the job may or may not have started");
+    }
+
+    @Test
+    void aNodeThatLosesItsLeaderDoesNotDenyWhatItHasPassedOn() {
+        form(Release.CURRENT);
+        whenSent(
+                SHORTEN,
+                1,
+                () -> cluster.nodes.stream()
+                        .filter(node -> node != follower)
+                        .forEach(node -> node.freeze(Duration.ofMinutes(1))));
+
+        Throwable failure = failedAttempt(new Errand<>(SHORTEN), follower);
+
+        assertThat(failure).hasMessageContaining("has no leader");
+        assertThat(Futures.codeOf(failure)).isEqualTo(ErrorCode.UNKNOWN);
+    }
+
+    private void form(int releaseOfTheThird) {
+        List.of("", "", "").forEach(cluster::add);
+        cluster.nodes.getLast().release = releaseOfTheThird;
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        cluster.awaitAllOn(1, 2, 3);
+        leader = cluster.withId(cluster.status().metaLeader());
+        follower = cluster.nodes.stream()
+                .filter(node -> node != leader)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void undoDuringAPause(Call<?> command, Call<?> undoing) {
+        Errand<?> errand = new Errand<>(command);
+        whenSent(command, 0, () -> follower.freeze(PAUSE));
+        assertThat(errand.isWorthRepeating(failedAttempt(errand, follower))).isTrue();
+        cluster.result(errand.attempt(wayTo(leader)));
+        cluster.result(Errand.once(undoing, wayTo(leader)));
+        cluster.runFor(PAUSE);
+    }
+
+    /** Strikes as the call itself is sent: by the operator on hop 0, and to the leader on hop 1. */
+    private void whenSent(Call<?> call, int hop, Runnable fault) {
+        int[] hops = {0};
+        cluster.simulator.network().watchFrames((_, frame) -> {
+            String text = new String(frame, ISO_8859_1);
+            if (text.contains(call.getClass().getSimpleName()) && !text.contains("TakePermit") && hops[0]++ == hop) {
+                cluster.simulator.after(0, fault);
+            }
+        });
+    }
+
+    private Throwable failedAttempt(Errand<?> errand, TestNode node) {
+        Throwable failure = catchThrowable(() -> cluster.result(errand.attempt(wayTo(node))));
+        assertThat(failure).isNotNull();
+        return failure;
+    }
+
+    private Errand.Way wayTo(TestNode node) {
+        return caller.wayTo(List.of(node.address), Duration.ofMinutes(1));
+    }
+
+    private String retention() {
+        return cluster.call(new Admin.ListSettings()).settings().stream()
+                .filter(setting -> setting.name().equals(RETENTION))
+                .findFirst()
+                .orElseThrow()
+                .value();
+    }
+
+    private List<ScheduleInfo> schedules() {
+        return cluster.call(new ScheduleCalls.ListSchedules()).schedules();
+    }
+}
