@@ -1,11 +1,11 @@
 package io.stillframe.importer;
 
-import com.github.luben.zstd.Zstd;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
+import io.stillframe.storage.Stores;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -113,7 +113,7 @@ public final class SortedRows implements AutoCloseable {
                 rows.moveTo(sample, Run.LINE_BYTES);
             }
             plain += sample.size();
-            compressed += Zstd.compress(sample.toBytes(), 1).length;
+            compressed += Stores.estimateCompressedBytes(sample.toBytes());
         }
         return (long) (sums.bytes() * Math.min(1, (double) compressed / plain));
     }

@@ -23,10 +23,12 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -258,6 +260,20 @@ class ImportFileTest implements ImportFile.Listener {
     @Override
     public void onNote(String note) {
         notes.add(note);
+    }
+
+    @Test
+    void hexTextIsNotTakenToShrinkInAStore() throws IOException {
+        Random random = new Random(1);
+        chunkBytes = 64 << 10;
+        String text = IntStream.range(0, 200)
+                .mapToObj(number -> "k" + number + "," + HexFormat.of().formatHex(bytes(random, 512)) + "\n")
+                .collect(Collectors.joining("", "key,value\n", ""));
+
+        try (SortedRows rows = sort(text.getBytes(UTF_8))) {
+            assertThat(rows.describe().compressedBytes())
+                    .isGreaterThan(rows.describe().bytes() * 9 / 10);
+        }
     }
 
     private SortedRows sort(byte[] file) throws IOException {

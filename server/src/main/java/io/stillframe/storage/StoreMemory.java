@@ -14,7 +14,7 @@ import java.lang.management.ManagementFactory;
 record StoreMemory(StoreSizes sizes, long engineBytes, long pageCacheBytes) {
     private static final int MIB = 1 << 20;
     private static final int SEGMENT_BYTES = 16 * MIB;
-    private static final int BLOCK_BYTES = 8 << 10;
+    static final int BLOCK_BYTES = 8 << 10;
     private static final int RUNS_WANTED = 16;
 
     /** One that is open, three that wait for the disk, and their indexes. Read-ahead takes as much as one more. */

@@ -5,6 +5,7 @@ import io.stillframe.runtime.Loop;
 import io.stillframe.storage.base.Engine;
 import io.stillframe.storage.base.RocksEngine;
 import io.stillframe.storage.compact.StoreThreads;
+import io.stillframe.storage.run.BlockCompressor;
 import io.stillframe.storage.run.DiskFolder;
 import io.stillframe.storage.run.SegmentFolder;
 import java.nio.file.Path;
@@ -16,6 +17,11 @@ public final class Stores {
     /** Whether the directory holds any of a store's tables. A store writes its first when it is created. */
     public static boolean exists(Path directory) {
         return !RocksEngine.holdsNoData(directory);
+    }
+
+    /** About how much of the disk a store would take for these bytes of rows. */
+    public static long estimateCompressedBytes(byte[] rows) {
+        return BlockCompressor.compressedBytes(rows, StoreMemory.BLOCK_BYTES);
     }
 
     /**

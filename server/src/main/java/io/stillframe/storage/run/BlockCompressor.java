@@ -11,7 +11,7 @@ import net.jpountz.lz4.LZ4JNIFastResetCompressor;
  * have none. Looking less often halves it, but costs text a fifth more space. So now and then a block is compressed in both
  * ways, and the next ones go the quick way if that did about as well. See {@code journal/restore-speed.md}.
  */
-final class BlockCompressor {
+public final class BlockCompressor {
     private static final int QUICK_ACCELERATION = 7;
     private static final double QUICK_GROWTH_MAX = 1.02;
     private static final int BLOCKS_PER_TRIAL = 64;
@@ -33,6 +33,15 @@ final class BlockCompressor {
         Quick() {
             CLEANER.register(this, lz4::close);
         }
+    }
+
+    /** What the rows take in blocks of this size. */
+    public static long compressedBytes(byte[] rows, int blockBytes) {
+        long bytes = 0;
+        for (int at = 0; at < rows.length; at += blockBytes) {
+            bytes += THOROUGH.compress(rows, at, Math.min(blockBytes, rows.length - at)).length;
+        }
+        return bytes;
     }
 
     /** Appends the block, compressed. */
