@@ -18,6 +18,7 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.state.Fences;
+import io.stillframe.range.state.RangeStore;
 import io.stillframe.storage.Store;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -414,6 +415,45 @@ class TransactionTest {
         Response answer = cluster.ask(attempt(new Write(List.of(), steps, false).withAnchor(M)));
 
         assertThat(((Response.Failure) answer).code()).isEqualTo(ErrorCode.TOOLARGE);
+        awaitNothingUnfinished();
+    }
+
+    @Test
+    void incrementsQueueBehindAHoldOnlyWhileTheBudgetHasRoom() {
+        MemoryBudget budget = cluster.node(1).process.memory().budget(NodeMemory.Share.TRANSACTIONS);
+        stuckTransfer(1);
+        cluster.delayRequests(request -> request instanceof Request.OfTransaction);
+        long heldBytes = budget.heldBytes();
+        budget.setLimitBytes(heldBytes);
+
+        cluster.send(cluster.node(1), attempt(new Write(List.of(), List.of(new Step.Increment(A, 1)), false)));
+        cluster.run(100);
+
+        assertThat(budget.heldBytes()).isPositive().isEqualTo(heldBytes);
+    }
+
+    @Test
+    void aDecisionDoesNotGrowWithTheRangesThatAScanCrosses() {
+        IntStream.range(0, 10)
+                .mapToObj(i -> "b" + i + "x".repeat(8000))
+                .forEach(key -> cluster.change(key, cluster.splitAt(key)));
+        Scanned scan =
+                new Scanned(new Span(Key.of("b"), Key.of("c")), newest("a").timestamp());
+        Write write = new Write(List.of(), List.of(Step.delete(M)), false)
+                .withScans(List.of(scan))
+                .withAnchor(M);
+        cluster.delayRequests(request -> request instanceof Request.Resolve);
+
+        assertThat(cluster.ask(attempt(write))).isInstanceOf(Response.Written.class);
+
+        try (Store.Snapshot snapshot = cluster.node(2).store.snapshot()) {
+            long rangeId = cluster.node(2).ranges.route(M).range().id();
+            assertThat(RangeStore.stateIn(snapshot, rangeId).peekAtHolds().decisions())
+                    .extracting(decision -> decision.parts().size())
+                    .containsExactly(1);
+        }
+        cluster.delayRequests(_ -> false);
+        restartAll();
         awaitNothingUnfinished();
     }
 
