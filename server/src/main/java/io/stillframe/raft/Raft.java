@@ -113,6 +113,13 @@ public final class Raft {
         host.wake();
     }
 
+    /** Asks the leader for a copy, though this follower has data and goes on taking entries. */
+    public void askForCopy() {
+        if (leader != NO_NODE && leadership == null) {
+            host.sendWhenDurable(leader, new NeedsCopy(log.term(), Promises.NO_EPOCH));
+        }
+    }
+
     /** The host has replaced its state with a copy, and has made the log agree with it. */
     public void onCopyInstalled() {
         // A deposed leader may not have heard of its successor yet, and its log is no longer the one that it led.

@@ -11,6 +11,8 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.ParcelPost.Waybill;
+import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.storage.Store;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelWriter;
 import java.nio.ByteBuffer;
@@ -92,6 +94,22 @@ class IngestTest {
         parcel = second;
         assertThatThrownBy(() -> ingestAt(1, 2), "only the leader would have both")
                 .hasCauseInstanceOf(StillframeException.class);
+    }
+
+    @Test
+    void aVoterThatLacksAParcelKeepsItsKeysUntilACopyIsOffered() {
+        cluster.put("a", "kept");
+        cluster.ask(new Request.Fence(JOB, Span.ALL));
+        deliver("r1", 1, 2);
+        cluster.lose((_, message) -> message instanceof PeerMessage.CopyOffer);
+        ingestAt(1, 3);
+        cluster.run(2_000);
+
+        Store store = cluster.node(3).store;
+        assertThat(store.latest(Key.of("a")).value()).asString().isEqualTo("kept");
+        assertThat(store.latest(Key.of("r1")).value()).isNull();
+        cluster.heal();
+        cluster.await("a copy", () -> store.latest(Key.of("r1")).value() != null);
     }
 
     private ParcelPost postOf(int node) {

@@ -7,9 +7,11 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.sim.SimFolder;
 import io.stillframe.storage.MemoryDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,56 @@ class ReplayTest {
 
         assertThat(survey.highest()).isGreaterThanOrEqualTo(confirmed);
         assertThat(survey.fellows()).contains(4);
+    }
+
+    @Test
+    void noCopyIsOfferedForARangeThatIsAboutToBeBorn() {
+        flushForTheLastTime();
+        cluster.change("", cluster.splitAt("m"));
+        cluster.run(500);
+        TestNode node = cluster.node(3);
+        node.loseAllThatIsUnflushed();
+        cluster.put("z", "v");
+        List<PeerMessage> offers = new ArrayList<>();
+        cluster.lose((_, message) -> message instanceof PeerMessage.CopyOffer && offers.add(message));
+
+        startWithSlow(node, FIRST, false);
+        cluster.run(REPLAY.toMillis());
+
+        assertThat(offers).isEmpty();
+        cluster.await("the write", () -> node.store.latest(Key.of("z")).value() != null);
+    }
+
+    @Test
+    void aRangeIsCopiedIfItsParentIsDiscardedBeforeItIsBorn() {
+        flushForTheLastTime();
+        cluster.change("", cluster.splitAt("m"));
+        cluster.put("z", "v");
+        cluster.run(500);
+        TestNode node = cluster.node(3);
+        node.loseAllThatIsUnflushed();
+        startWithSlow(node, FIRST, true);
+
+        node.ranges.discardData(FIRST);
+
+        cluster.await("a copy", () -> node.store.latest(Key.of("z")).value() != null);
+        cluster.await("the end of the doubt", () -> node.vouchedFor);
+    }
+
+    @Test
+    void aLeftRangeThatCannotMergeKeepsItsKeysUntilACopyIsOffered() {
+        long frozen = splitAndMergeWithoutFlushing();
+        TestNode node = cluster.node(3);
+        cluster.cutOff(3);
+        node.loseAllThatIsUnflushed();
+        startWithSlow(node, FIRST, false);
+        node.ranges.discardData(frozen);
+        cluster.run(2 * REPLAY.toMillis());
+
+        assertThat(node.store.latest(Key.of("n")).value()).asString().isEqualTo("left");
+        assertThat(node.store.latest(Key.of("z")).value()).isNull();
+        cluster.heal();
+        cluster.await("a copy", () -> node.store.latest(Key.of("z")).value() != null);
     }
 
     /** The first range's new half takes its right neighbour in. Returns that neighbour's id. */

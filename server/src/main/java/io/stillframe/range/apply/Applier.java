@@ -195,7 +195,7 @@ public final class Applier {
         long from = replica.dispatchedIndex() + 1;
         if (replica.isGone()
                 || replica.isHeld()
-                || replica.isStalled()
+                || (replica.isStalled() && !replica.isStranded())
                 || replica.trust() == Trust.DIFFERS
                 || !replica.hasData()
                 || from > replica.raft.commit()) {
@@ -279,10 +279,14 @@ public final class Applier {
     private @Nullable RangeState claimRight(Replica left, LogCommand.Merge merge) {
         Replica right = replicas.get(merge.rightId());
         boolean leftIsIdle = !left.isApplying();
-        if (leftIsIdle && right != null && right.isStalled()) {
+        if (leftIsIdle && right != null && right.isStalled() && !right.isStranded()) {
             left.stall();
             listener.onStalled(left);
-        } else if (leftIsIdle && (right == null || !right.hasData() || right.raft.commit() < merge.freezeIndex())) {
+        } else if (leftIsIdle
+                && (right == null
+                        || !right.hasData()
+                        || right.isStranded()
+                        || right.raft.commit() < merge.freezeIndex())) {
             listener.onMergeImpossible(left);
         } else if (leftIsIdle && right != null && right.isQuiet()) {
             right.hold();

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * could ask for it: until the replica that has its key has durably seen its restore's fence end, or is gone. See
  * {@code journal/restore-speed.md}.
  *
- * <p>A replica that lacks a file throws its range away, and is copied again. So a majority must have every file. A parcel
+ * <p>A replica that lacks a file stops there until it is copied again. So a majority must have every file. A parcel
  * leaves a voter out only if those that hold it, and have applied all earlier ones, are a majority, and only if the fence
  * covers the whole range, so that the voter has no client's write that they lack.
  */
@@ -211,6 +211,7 @@ public final class Parcels implements ParcelPost {
         Replica replica = replicaAt(waybill.key());
         if (replica == null
                 || !replica.hasData()
+                || replica.isStranded()
                 || replica.shape().generation() > waybill.generation()
                 || replica.shape().fences().haveEnded(waybill.job(), waybill.key())) {
             throw refusal("has no replica that could use the parcel");

@@ -201,7 +201,7 @@ public final class CopyReceiver {
     private Verdict judge(RangeState offered, Tombstone tombstone) {
         RangeDescriptor range = offered.shape().descriptor();
         Replica existing = replicas.get(range.id());
-        if (existing != null && existing.hasData() && leadsTo(existing.log, offered.applied())) {
+        if (existing != null && canReach(existing, offered.applied())) {
             return Verdict.UP_TO_DATE;
         }
         boolean acceptable = range.hasMember(node.id())
@@ -232,6 +232,12 @@ public final class CopyReceiver {
         if (known.generation() > offered.generation()) {
             messenger.send(leader, new PeerMessage.Obsolete(offered.id(), known));
         }
+    }
+
+    private static boolean canReach(Replica replica, LogPosition position) {
+        return replica.hasData()
+                && leadsTo(replica.log, position)
+                && !(replica.isStranded() && position.index() > replica.appliedIndex());
     }
 
     private static boolean leadsTo(RaftLog log, LogPosition position) {

@@ -86,6 +86,8 @@ public final class Mending {
     }
 
     public void tick() {
+        replicas.all().stream().filter(Replica::isStranded).toList().forEach(this::rescue);
+
         boolean urgent = requested;
         requested = false;
         boolean due = urgent || node.loop().nanoTime() - examinedNanos >= EXAMINATION_GAP_NANOS;
@@ -94,6 +96,17 @@ public final class Mending {
         } else {
             act(urgent);
         }
+    }
+
+    /** A damaged replica takes any offer for a sign that it can be spared, so that one asks in its own way. */
+    private void rescue(Replica stranded) {
+        Leadership leadership = stranded.raft.leadership();
+        if (leadership != null) {
+            leaseShedder.abdicate(stranded, leadership);
+        } else if (!stranded.isDamaged()) {
+            stranded.raft.askForCopy();
+        }
+        stranded.retryApplying();
     }
 
     private void examine(boolean urgent) {

@@ -93,7 +93,7 @@ public final class LocalRepairs implements RepairPort {
                 shop.node().id(),
                 replica.descriptor(),
                 replica.raft.members().voters(),
-                replica.hasData() && !replica.trust().isUnfit(),
+                replica.hasData() && !replica.trust().isUnfit() && !replica.isStranded(),
                 isSound(replica),
                 replaying || replica.raft.leadership() != null || !replica.isQuiet(),
                 replica.probation.isOver(),

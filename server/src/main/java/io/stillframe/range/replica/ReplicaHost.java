@@ -57,7 +57,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public boolean wantsToLead() {
-        return !services.shared().health().refusesLeases() && !replica.trust().isUnfit();
+        return !services.shared().health().refusesLeases() && !replica.trust().isUnfit() && !replica.isStranded();
     }
 
     @Override

@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A replica is deleted only on proof, which is a descriptor of a later generation that leaves this node out, or that
  * covers the replica's start. A frozen replica outlives even that while its left neighbour here has yet to apply the
- * merge, which needs its keys. A replica that cannot apply an entry turns hollow, and is copied again. See
+ * merge, which needs its keys. A replica that cannot apply an entry keeps its data until it is offered a copy from past
+ * that entry. See
  * {@code journal/merges.md}.
  */
 public final class Lifecycle implements Applier.Listener {
@@ -194,14 +195,21 @@ public final class Lifecycle implements Applier.Listener {
 
     @Override
     public void onMergeImpossible(Replica left) {
-        LOG.warn("Range {} lacks the range that it merged with here, and will be copied again", left.id);
-        askForCopy(left);
+        strand(left, "the range that it merged with");
     }
 
     @Override
     public void onParcelMissing(Replica replica) {
-        LOG.warn("Range {} lacks a file of restored rows here, and will be copied again", replica.id);
-        askForCopy(replica);
+        strand(replica, "a file of restored rows");
+    }
+
+    /** Every replica may lack the same, so none gives its data up yet. */
+    private void strand(Replica replica, String lacking) {
+        if (!replica.isStranded()) {
+            LOG.warn("Range {} lacks {} here, and will be copied again", replica.id, lacking);
+            replica.strand();
+            node.listener().onRangeChanged(replica.id);
+        }
     }
 
     @Override
