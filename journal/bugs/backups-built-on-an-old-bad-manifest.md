@@ -23,4 +23,4 @@ Each survey of a schedule takes one step of `ManifestScrub`. The log holds only 
 **Cost.** It grows with the newest chain, as a restore's does, and not with the collection. Someone who never takes a second full pays a read for each incremental so far.
 While there is a suspect, each survey also reads the whole checkpoint.
 
-**Left.** Without a schedule nothing scrubs, so `backup list` may show an old period that only `backup verify` finds broken. The same holds for damaged data files.
+**Left.** Without a schedule nothing scrubs, so `backup list` may show an old period that only `backup verify` finds broken. The same holds for damaged data files. What it finds [is now noted](old-damaged-manifest-stays-listed-as-restorable.md).

@@ -14,4 +14,4 @@ A backup that was copied back by hand went the same way.
 
 **Cost.** If a cluster dies between a manifest and its entry, that backup takes one more step to delete.
 
-**Left.** Until `backup reindex`, a restore of such a copy's newest state takes the newest that its log lists.
+**Later.** A restore of such a copy still [took an older state](copy-made-beside-a-backup-restores-an-older-state.md).

@@ -138,6 +138,14 @@ final class BackupCommands extends Helpful {
 
         abstract void run(Archive archive) throws IOException, InterruptedException;
 
+        void warnOfBackupsBeyondTheLog(Archive archive) {
+            List<String> ids = archive.beyondTheLog();
+            if (!ids.isEmpty()) {
+                note("Warning: the log lacks the newest backups, up to " + ids.getLast() + ". A restore reads them all"
+                        + " the same. Unless they are just being completed, run `backup reindex`.");
+            }
+        }
+
         @Override
         final void run() throws IOException, InterruptedException {
             try (Archive archive = collection.open()) {
@@ -186,7 +194,7 @@ final class BackupCommands extends Helpful {
 
         @Override
         void run(Archive archive) {
-            Contents contents = archive.contents();
+            Contents contents = archive.verifiedContents();
             Set<BackupSummary> beforeRecovery = Set.copyOf(contents.beforeRecovery());
             IncompleteBackups incomplete = contents.incomplete();
             MergeProofs proofs = archive.merges().proofs();
@@ -202,6 +210,7 @@ final class BackupCommands extends Helpful {
                     contents.unproven(),
                     List.copyOf(contents.damaged().keySet()));
             contents.warnings().forEach(damage -> note("Warning: " + damage + "."));
+            warnOfBackupsBeyondTheLog(archive);
             answer(
                     listed,
                     () -> table(listed.backups()) + "\n\n" + periods("RESTORABLE FROM", listed.restorable())
@@ -246,6 +255,9 @@ final class BackupCommands extends Helpful {
         @Override
         void run(Archive archive) {
             Verification result = archive.verify(id, ReadThreads.POOL);
+            if (result.problems().isEmpty()) {
+                warnOfBackupsBeyondTheLog(archive);
+            }
             answer(
                     result,
                     () -> new Table()

@@ -56,6 +56,8 @@ public final class Archive implements AutoCloseable {
     private final Holds holds;
     private final Inventory inventory;
     private final Chooser chooser;
+    private final BeyondTheLog beyondTheLog;
+    private final Chooser furthestChooser;
     private final Eraser eraser;
     private final Ownership ownership;
     private final Deletions deletions;
@@ -79,6 +81,8 @@ public final class Archive implements AutoCloseable {
         holds = new Holds(destination);
         inventory = new Inventory(log, manifests, new Importer(destination, log, identities, manifests, keys));
         chooser = new Chooser(inventory, manifests, keys, new CatalogNames(destination));
+        beyondTheLog = new BeyondTheLog(destination, inventory);
+        furthestChooser = new Chooser(beyondTheLog, manifests, keys, chooser.catalogNames());
         eraser = new Eraser(destination, inventory, manifests, files);
         ownership = new Ownership(identities, keys, inventory, eraser, upgraded);
         deletions = new Deletions(this, destination, keys, inventory, files, holds, eraser);
@@ -100,7 +104,7 @@ public final class Archive implements AutoCloseable {
     }
 
     public Lineage lineage() {
-        return new Lineage(this, keys, chooser, files);
+        return new Lineage(this, keys, furthestChooser, files);
     }
 
     public Merges merges() {
@@ -116,7 +120,7 @@ public final class Archive implements AutoCloseable {
     }
 
     public Follower follower() {
-        return new Follower(this, keys, inventory, chooser, files, sharedReads);
+        return new Follower(this, keys, inventory, chooser, furthestChooser, files, sharedReads);
     }
 
     public Deletions deletions() {
@@ -182,6 +186,17 @@ public final class Archive implements AutoCloseable {
         return freshView(Scope.ALL).contents();
     }
 
+    /** The same, less those that {@link #verify} has found damaged. */
+    public Contents verifiedContents() {
+        manifests.forget();
+        return new DamageNotes(destination, inventory).contents();
+    }
+
+    /** The ids of the complete backups that are later than all in the log. */
+    public List<String> beyondTheLog() {
+        return beyondTheLog.ids();
+    }
+
     /** The complete backups, without those that are known to be damaged, by rising {@code asOf}. */
     public List<BackupSummary> list() {
         return contents().backups();
@@ -221,7 +236,7 @@ public final class Archive implements AutoCloseable {
      */
     public Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
         manifests.forget();
-        return chooser.at(Scope.ALL, asOf, clusterId, false).chain();
+        return chooserFor(asOf).at(Scope.ALL, asOf, clusterId, false).chain();
     }
 
     /** A state that may be given to a user. {@code mayLackKeys} only if that was accepted. */
@@ -229,8 +244,21 @@ public final class Archive implements AutoCloseable {
 
     /** As {@link #chain(Long, String)}, but it refuses a state that earlier releases may have saved wrongly. */
     public State state(@Nullable Long asOf, @Nullable String clusterId, boolean acceptsIncomplete) {
+        return state(chooserFor(asOf), asOf, clusterId, acceptsIncomplete);
+    }
+
+    /** One that a new backup may be built on. */
+    State listedState(@Nullable Long asOf, @Nullable String clusterId) {
+        return state(chooser, asOf, clusterId, true);
+    }
+
+    private Chooser chooserFor(@Nullable Long asOf) {
+        return asOf == null || asOf > beyondTheLog.endOfLog() ? furthestChooser : chooser;
+    }
+
+    private State state(Chooser among, @Nullable Long asOf, @Nullable String clusterId, boolean acceptsIncomplete) {
         manifests.forget();
-        Chooser.Chosen chosen = chooser.at(Scope.ALL, asOf, clusterId, false);
+        Chooser.Chosen chosen = among.at(Scope.ALL, asOf, clusterId, false);
         Chain chain = chosen.chain();
         RestorableTimes timeline = new RestorableTimes(chosen.contents().backups());
         IncompleteBackups incomplete = new IncompleteBackups(timeline);

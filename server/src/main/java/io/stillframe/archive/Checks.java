@@ -65,6 +65,8 @@ final class Checks {
         // Not this archive's own files, whose remembered indexes would hide later damage.
         return new Verifier(
                 inventory,
+                new DamageNotes(destination, inventory),
+                keys,
                 new DataFiles(destination, keys),
                 executor,
                 backups -> new Prover(

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses chains by what the log says, and reads only the manifests of the backups that it has chosen. */
-record Chooser(Inventory inventory, Manifests manifests, Keyring keys, CatalogNames catalogNames) {
+record Chooser(Views views, Manifests manifests, Keyring keys, CatalogNames catalogNames) {
     /** A chain, and the reading that it was chosen from. */
     record Chosen(Chain chain, Contents contents) {}
 
@@ -32,7 +32,7 @@ record Chooser(Inventory inventory, Manifests manifests, Keyring keys, CatalogNa
     Chosen choose(Scope scope, Function<View, @Nullable Route> choice) {
         Set<String> suspects = new HashSet<>();
         while (true) {
-            View view = inventory.view(scope, suspects);
+            View view = views.view(scope, suspects);
             Route route = choice.apply(view);
             if (route == null) {
                 return null;
@@ -75,7 +75,7 @@ record Chooser(Inventory inventory, Manifests manifests, Keyring keys, CatalogNa
                 throw Manifests.noSuchBackup(id);
             }
             // The rounds are in order, so the first one's scope has all.
-            view = view != null ? view : inventory.view(Scope.since(round.from()));
+            view = view != null ? view : views.view(Scope.since(round.from()));
             backups.addAll(replacing(round, view.contents()));
         }
         return List.copyOf(backups);

@@ -129,7 +129,8 @@ public record Contents(
                         .toList(),
                 both,
                 Stream.concat(unreadable.stream(), other.unreadable.stream())
-                        .collect(Collectors.toCollection(TreeSet::new)));
+                        .collect(Collectors.toCollection(TreeSet::new)),
+                damagedLog);
     }
 
     /** A damaged manifest that may be newer than the backup. */

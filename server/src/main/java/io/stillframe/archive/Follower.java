@@ -18,6 +18,7 @@ public final class Follower {
     private final Keyring keys;
     private final Inventory inventory;
     private final Chooser chooser;
+    private final Chooser furthestChooser;
     private final DataFiles files;
     private final SharedReads sharedReads;
 
@@ -26,12 +27,14 @@ public final class Follower {
             Keyring keys,
             Inventory inventory,
             Chooser chooser,
+            Chooser furthestChooser,
             DataFiles files,
             SharedReads sharedReads) {
         this.archive = archive;
         this.keys = keys;
         this.inventory = inventory;
         this.chooser = chooser;
+        this.furthestChooser = furthestChooser;
         this.files = files;
         this.sharedReads = sharedReads;
     }
@@ -44,16 +47,20 @@ public final class Follower {
      */
     public record Latest(Contents contents, Optional<String> doubt) {}
 
-    /** If quick, it lists no backup's files, and so may miss a damaged one whose job was overtaken before there was a log. */
+    /**
+     * If quick, it goes by the log alone. It then misses backups {@linkplain BeyondTheLog beyond that}, and may miss a
+     * damaged one whose job was overtaken before there was a log.
+     */
     public Latest latest(String clusterId, long reached, boolean quick) {
-        View view = inventory.view(archive.chainsFrom(clusterId, reached));
+        View view = chooser(quick).views().view(archive.chainsFrom(clusterId, reached));
         return new Latest(
                 view.contents(), view.contents().doubtAboutNewest(clusterId, reached, chooser.mayBeLater(view, quick)));
     }
 
     /** The cluster's newest state, with as much care as {@link #latest} takes. */
     public Chain newestChain(String clusterId, boolean quick) {
-        return chooser.at(archive.chainsFrom(clusterId, Long.MAX_VALUE), null, clusterId, quick)
+        return chooser(quick)
+                .at(archive.chainsFrom(clusterId, Long.MAX_VALUE), null, clusterId, quick)
                 .chain();
     }
 
@@ -61,8 +68,8 @@ public final class Follower {
      * The incrementals that lead on from a time, of those that this key opens: the first few, and as many more as it takes
      * to reach another time. The first may start before it. Null if none does.
      */
-    public @Nullable Chain following(String clusterId, long reached, int count, long leastAsOf) {
-        Chooser.Chosen chosen = chooser.choose(Scope.since(reached), view -> {
+    public @Nullable Chain following(String clusterId, long reached, int count, long leastAsOf, boolean quick) {
+        Chooser.Chosen chosen = chooser(quick).choose(Scope.since(reached), view -> {
             Route all = new RestorableTimes(view.contents().backups())
                     .only(keys::opens)
                     .following(clusterId, reached);
@@ -107,6 +114,10 @@ public final class Follower {
                         SharedReads.holdsAll(incrementals) ? Runnable::run : files.fetcher()),
                 version -> version.timestamp() > after
                         || restored.stream().anyMatch(keys -> keys.contains(version.key())));
+    }
+
+    private Chooser chooser(boolean quick) {
+        return quick ? chooser : furthestChooser;
     }
 
     private static long timeOf(String id, List<BackupSummary> backups) {

@@ -72,6 +72,13 @@ record Importer(Destination destination, CollectionLog log, Identities identitie
         return begin(all.entry().number() + 1, all.entry(), all.backups());
     }
 
+    /** The ids of the manifests among these names, but for those that are barred. */
+    static Set<String> idsAmong(List<String> names, List<String> erasing) {
+        Set<String> ids = new TreeSet<>(idsWith(Layout.MANIFEST_SUFFIX, names));
+        Stream.of(idsWith(Layout.BAR_SUFFIX, names), erasing, List.of(SIGN)).forEach(gone -> gone.forEach(ids::remove));
+        return ids;
+    }
+
     /** A damaged identity stops no restore. Writers read it themselves. */
     private Identities.Generation identityForReading() {
         try {
@@ -142,8 +149,7 @@ record Importer(Destination destination, CollectionLog log, Identities identitie
     private Entry index(
             long number, @Nullable Entry earlier, Identities.Generation generation, List<String> names, boolean due) {
         List<String> erasing = earlier == null ? List.of() : earlier.erasing();
-        Set<String> ids = new TreeSet<>(idsWith(Layout.MANIFEST_SUFFIX, names));
-        Stream.of(idsWith(Layout.BAR_SUFFIX, names), erasing, List.of(SIGN)).forEach(gone -> gone.forEach(ids::remove));
+        Set<String> ids = idsAmong(names, erasing);
         Contents contents = manifests.readWhatCanBe(List.copyOf(ids));
         List<BackupSummary> backups = due ? withoutLateOnes(contents.backups()) : contents.backups();
         boolean logIsAhead = earlier != null && earlier.identityNumber() > generation.number();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Which backups a collection has, and the only way to change that. A writer reads a {@link Snapshot}, decides, and offers
  * the next entry. Whether it won or not, it reads and decides again, until nothing is left to do.
  */
-record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
+record Inventory(CollectionLog log, Manifests manifests, Importer importer) implements Views {
     /**
      * A view reads so many of the newest manifests. It also reads all that a restore of the newest state would, so that
      * new backups build on none that is damaged. The others are left to the {@link ManifestScrub}.
@@ -42,12 +42,8 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) {
         return read(entry -> log.backups(entry, scope.farEnough()));
     }
 
-    View view(Scope scope) {
-        return view(scope, Set.of());
-    }
-
-    /** Also reads these backups' manifests. One that was read before is not read again, until it is forgotten. */
-    View view(Scope scope, Set<String> ids) {
+    @Override
+    public View view(Scope scope, Set<String> ids) {
         return view(
                 scope, (snapshot, farthest, unusable) -> toCheck(snapshot, farthest, ids, unusable), manifests::read);
     }

@@ -40,7 +40,7 @@ public final class Lineage {
      * them, and otherwise as many as it has. Null if the cluster has no backup here.
      */
     public @Nullable Chain reachingBackTo(String clusterId, long oldest) {
-        if (archive.contents().newestAsOf(clusterId) == 0) {
+        if (chooser.views().view(Scope.ALL).contents().newestAsOf(clusterId) == 0) {
             return null;
         }
         long newest = archive.state(null, clusterId, false).chain().asOf();

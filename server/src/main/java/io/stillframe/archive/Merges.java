@@ -304,7 +304,7 @@ public final class Merges {
 
     /** A merged full would pass for sound, whatever doubt there was about its inputs. */
     private Chain soundChain(@Nullable Long asOf, @Nullable String owner) {
-        Archive.State state = archive.state(asOf, owner, true);
+        Archive.State state = archive.listedState(asOf, owner);
         BackupSummary base = state.chain().route().backups().getFirst();
         if (state.mayLackKeys() || IncompleteBackups.predatesUpgrade(base)) {
             throw ArchiveException.refused(

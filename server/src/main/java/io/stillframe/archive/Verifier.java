@@ -5,6 +5,7 @@ import io.stillframe.archive.format.Backup;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
@@ -52,6 +53,8 @@ final class Verifier {
             @Nullable ArchiveException failure) {}
 
     private final Inventory inventory;
+    private final DamageNotes notes;
+    private final Keyring keys;
     private final Manifests manifests;
     private final DataFiles files;
     private final Executor executor;
@@ -61,12 +64,22 @@ final class Verifier {
     private final Map<String, String> problems = new LinkedHashMap<>();
 
     private final Map<String, Integer> problemsByBackup = new HashMap<>();
+    private final Set<String> withSoundData = new HashSet<>();
+    private final Set<String> withBadData = new HashSet<>();
     private long fileCount;
     private long versions;
     private long storedBytes;
 
-    Verifier(Inventory inventory, DataFiles files, Executor executor, Function<Collection<Manifest>, Prover> provers) {
+    Verifier(
+            Inventory inventory,
+            DamageNotes notes,
+            Keyring keys,
+            DataFiles files,
+            Executor executor,
+            Function<Collection<Manifest>, Prover> provers) {
         this.provers = provers;
+        this.notes = notes;
+        this.keys = keys;
         this.inventory = inventory;
         manifests = inventory.manifests();
         this.files = files;
@@ -126,14 +139,15 @@ final class Verifier {
             try {
                 checkBackup(backup, prover.wantsHashesOf(backup), checks);
             } catch (ArchiveException e) {
-                report(backup, e);
+                reportData(backup, e);
             }
         }
         checks.awaitAll();
         Set<String> damaged = Set.copyOf(problems.values());
-        backups.stream()
-                .filter(backup -> !damaged.contains(backup.id()))
-                .forEach(backup -> prove(backup, prover, damaged));
+        backups.stream().filter(backup -> !damaged.contains(backup.id())).forEach(backup -> {
+            withSoundData.add(backup.id());
+            prove(backup, prover, damaged);
+        });
     }
 
     /** Damage in a witness has been reported already, and one that is pruned meanwhile proves nothing. */
@@ -161,6 +175,7 @@ final class Verifier {
         timeline.beforeRecovery().stream().filter(Set.copyOf(read)::contains).forEach(this::reportBeforeRecovery);
         Set<String> listed = atEnd.snapshot().ids();
         problems.values().retainAll(listed);
+        List<String> ofNotes = noteDamage(atEnd.contents(), listed);
         IncompleteBackups incomplete = new IncompleteBackups(timeline);
         Set<String> proved = proofs.stream().map(Proof::backup).collect(Collectors.toSet());
         return new Verification(
@@ -168,7 +183,8 @@ final class Verifier {
                 fileCount,
                 versions,
                 storedBytes,
-                Stream.concat(ofLog.stream(), problems.keySet().stream())
+                Stream.of(ofLog, problems.keySet(), ofNotes)
+                        .flatMap(Collection::stream)
                         .limit(PROBLEMS_MAX)
                         .toList(),
                 proofs,
@@ -179,6 +195,26 @@ final class Verifier {
                         .map(BackupSummary::id)
                         .filter(id -> !proved.contains(id))
                         .toList());
+    }
+
+    /** Gives a problem if damage could not be noted. */
+    private List<String> noteDamage(Contents contents, Set<String> listed) {
+        Set<String> withBadManifest = new HashSet<>(contents.damaged().keySet());
+        withBadManifest.removeAll(contents.unreadable());
+        withBadData.retainAll(listed);
+        Predicate<String> isSoundOrGone = id -> withSoundData.contains(id) || !listed.contains(id);
+        return Stream.concat(
+                        notes.update(DamageNotes.OF_MANIFEST, withBadManifest, isSoundOrGone).stream(),
+                        notes.update(DamageNotes.OF_DATA, withBadData, isSoundOrGone).stream())
+                .toList();
+    }
+
+    /** A missing key or right says nothing about the data. */
+    private void reportData(Manifest backup, ArchiveException problem) {
+        report(backup, problem);
+        if (keys.opens(backup) && !problem.mayPass()) {
+            withBadData.add(backup.id());
+        }
     }
 
     private void reportCutOff(Backup backup) {
@@ -274,7 +310,7 @@ final class Verifier {
 
     private void count(Checked checked, Prover prover) {
         if (checked.failure() != null) {
-            report(checked.backup(), checked.failure());
+            reportData(checked.backup(), checked.failure());
             return;
         }
 

@@ -54,6 +54,45 @@ class CollectionRepairTest {
     }
 
     @Test
+    void theNewestStateIsFoundBeyondTheEndOfTheLog() {
+        loseTheEntriesOfTwoIncrementals();
+
+        assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
+        assertThat(archive.state(250L, null, false).chain().asOf()).isEqualTo(250);
+        assertThat(archive.follower().latest(CLUSTER, 100, false).contents().newestAsOf(CLUSTER))
+                .isEqualTo(300);
+        assertThat(archive.follower().following(CLUSTER, 100, 9, 101, false).asOf())
+                .isEqualTo(300);
+        assertThat(archive.lineage().reachingBackTo(CLUSTER, 0).asOf()).isEqualTo(300);
+        assertThat(archive.beyondTheLog()).containsExactly("inc-100-200", "inc-200-300");
+        assertThat(archive.coverage().parentForIncremental(CLUSTER).id()).isEqualTo("full-100");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"inc-100-200", "inc-200-300"})
+    void noOlderStateStandsInForOneBeyondTheLogThatCannotBeRead(String id) {
+        loseTheEntriesOfTwoIncrementals();
+        destination.files().get(Layout.manifestOf(id))[40] ^= 1;
+
+        assertThatThrownBy(() -> archive.state(null, null, false)).hasMessageContaining(id);
+    }
+
+    @Test
+    void aManifestThatCameAfterItsFilesWereErasedIsPassedOver() {
+        loseTheEntriesOfTwoIncrementals();
+        filesIn(Layout.folderOf("inc-200-300")).forEach(destination.files()::remove);
+
+        assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(200));
+    }
+
+    private void loseTheEntriesOfTwoIncrementals() {
+        history.backUp(archive, full(100));
+        List<String> kept = filesIn(Layout.LOG);
+        history.backUp(archive, incremental(100, 200), incremental(200, 300));
+        filesIn(Layout.LOG).stream().filter(name -> !kept.contains(name)).forEach(destination.files()::remove);
+    }
+
+    @Test
     void aFirstBackupThatFilledTheDiskIsDiscarded() {
         history.export(archive, "too-large", history.heldBy(full(300)));
         leaveRoomFor(0);

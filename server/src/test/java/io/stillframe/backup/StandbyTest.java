@@ -203,9 +203,11 @@ class StandbyTest extends ClusterFixture {
         standby.nodes.forEach(TestNode::start);
 
         pass(60);
+        assertThat(listed).contains("log").doesNotContain("manifests");
         standby.call(new JobCalls.PromoteJob(job.job(), false));
         standby.completed(job);
-        assertThat(listed).contains("log").doesNotContain("manifests", "data/" + full.id());
+        // A promotion looks beyond the log.
+        assertThat(listed).containsOnlyOnce("manifests").doesNotContain("data/" + full.id());
     }
 
     @Test

@@ -15,6 +15,7 @@ public final class Layout {
     public static final String IDENTITY = "identity";
     public static final String LOG = "log";
     public static final String CHECKPOINTS = "checkpoints";
+    public static final String DAMAGE = "damage";
     public static final String HOLDS = "holds";
     public static final String MERGES = "merges";
     public static final String WORKERS = "workers";

@@ -118,14 +118,12 @@ final class S3Destination implements Destination {
 
     @Override
     public Optional<String> firstName(String folder, Predicate<String> wanted) {
-        List<String> found = new ArrayList<>();
-        S3Listing.offer(bucket, folder, "", NAMES_PER_SHORT_PAGE, entry -> {
-            if (isListed(entry, folder) && wanted.test(entry.name())) {
-                found.add(entry.name());
-            }
-            return found.isEmpty();
-        });
-        return found.stream().findFirst();
+        ListingOrder order = new ListingOrder(findings.sortedFolders.contains(folder) ? 0 : NAMES_PER_SHORT_PAGE);
+        List<String> names = names(folder, "", NAMES_PER_SHORT_PAGE, wanted, order);
+        if (order.seemsSorted()) {
+            findings.sortedFolders.add(folder);
+        }
+        return names.stream().findFirst();
     }
 
     @Override
@@ -199,14 +197,43 @@ final class S3Destination implements Destination {
     }
 
     private List<String> names(String folder, String after, int countMax) {
+        return names(folder, after, NAMES_PER_PAGE, _ -> true, new ListingOrder(countMax));
+    }
+
+    /** Some stores list in no order. So it stops early only after enough names to tell, all of which came in order. */
+    private List<String> names(
+            String folder, String after, int namesPerPage, Predicate<String> wanted, ListingOrder order) {
         List<String> names = new ArrayList<>();
-        S3Listing.offer(bucket, folder, after, NAMES_PER_PAGE, entry -> {
+        S3Listing.offer(bucket, folder, after, namesPerPage, entry -> {
             if (isListed(entry, folder)) {
-                names.add(entry.name());
+                order.add(entry.name());
+                if (wanted.test(entry.name())) {
+                    names.add(entry.name());
+                }
             }
-            return names.size() < countMax;
+            return names.isEmpty() || !order.seemsSorted();
         });
         return names.stream().sorted().toList();
+    }
+
+    private static final class ListingOrder {
+        private String last = "";
+        private int namesNeeded;
+        private boolean broken;
+
+        ListingOrder(int namesNeeded) {
+            this.namesNeeded = namesNeeded;
+        }
+
+        void add(String name) {
+            broken |= name.compareTo(last) < 0;
+            last = name;
+            namesNeeded--;
+        }
+
+        boolean seemsSorted() {
+            return !broken && namesNeeded <= 0;
+        }
     }
 
     private static boolean isListed(S3Listing.Entry entry, String folder) {

@@ -20,6 +20,9 @@ final class S3Findings {
     volatile boolean honoursConditions;
     volatile boolean lacksBatchDeletes;
 
+    /** The folders whose first names have come in order. */
+    final Set<String> sortedFolders = ConcurrentHashMap.newKeySet();
+
     /** Listed, though they hold no file. */
     final Set<String> emptyFolders = ConcurrentHashMap.newKeySet();
 

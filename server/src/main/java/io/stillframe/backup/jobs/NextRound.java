@@ -42,7 +42,7 @@ record NextRound(Round round, @Nullable Configuration configuration) {
             return Optional.empty();
         }
         boolean mayOpen = promoted && doubt.isEmpty();
-        Chain changes = archive.follower().following(source, plan.asOf(), BACKUPS_MAX, least);
+        Chain changes = archive.follower().following(source, plan.asOf(), BACKUPS_MAX, least, !promoted);
         // One that an earlier release started on such backups goes on with them.
         IncompleteBackups incomplete = latest.contents().incomplete();
         Consumer<Chain> requireWhole =

@@ -25,6 +25,10 @@ class DeleteMarkersTest {
                 store.objects.put(keyOf(number), new byte[1]);
             }
             store.namesPerPage = 1;
+            // The first look finds out that the store sorts its listings.
+            assertThat(new CollectionLog(destination).newestNumber()).isEqualTo(131);
+            assertThat(store.requests).hasSizeLessThan(32);
+            store.requests.clear();
 
             assertThat(new CollectionLog(destination).newestNumber()).isEqualTo(131);
 

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,7 @@ public final class MockS3 implements AutoCloseable {
         }
     }
 
+    volatile Comparator<String> order = Comparator.naturalOrder();
     public final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
     public final Queue<Request> requests = new ConcurrentLinkedQueue<>();
 
@@ -201,7 +203,8 @@ public final class MockS3 implements AutoCloseable {
                 .filter(key -> key.startsWith(prefix))
                 .map(key -> prefix + key.substring(prefix.length()).replaceFirst("/.*", "/"))
                 .distinct()
-                .filter(name -> name.compareTo(after) > 0)
+                .filter(name -> after.isEmpty() || order.compare(name, after) > 0)
+                .sorted(order)
                 .toList();
         StringBuilder page = new StringBuilder("<ListBucketResult>");
         for (String name : names.stream().limit(namesPerPage).toList()) {

@@ -7,6 +7,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -186,6 +187,19 @@ class S3StoresTest {
         assertThat(destination.read("data/a/file", 1, 2)).containsExactly(2, 3);
         assertThat(destination.read("data/a/file", 3, 9)).containsExactly(4);
         assertThat(destination.read("data/a/file", 9, 1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16, 1000})
+    void theFirstNameIsFoundInAStoreThatListsInNoOrder(int namesPerPage) {
+        for (int i = 1000; i < 1030 + namesPerPage; i++) {
+            store.objects.put("prod/records/" + i, new byte[0]);
+        }
+        store.namesPerPage = namesPerPage;
+        store.order = Comparator.reverseOrder();
+
+        assertThat(destination.firstName("records", _ -> true)).contains("1000");
+        assertThat(destination.listFirst("records")).startsWith("1000");
     }
 
     @Test

@@ -1,0 +1,77 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.BackupSummary;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What verifying has found damaged, as an empty file for each backup, so that a listing does not offer it. No restore or
+ * deletion goes by these, since each reads for itself what it needs.
+ */
+record DamageNotes(Destination destination, Inventory inventory) {
+    /** A listing reads such a manifest again, and so sees at once that it has been mended. */
+    static final String OF_MANIFEST = ".bad-manifest";
+
+    static final String OF_DATA = ".bad-data";
+
+    /** Adds notes of one kind, and removes those that are out of date. Says why, if some damage stays without a note. */
+    Optional<String> update(String kind, Set<String> damaged, Predicate<String> isSoundOrGone) {
+        Set<String> noted = ids(kind);
+        List<String> lacking = names(damaged.stream().filter(id -> !noted.contains(id)), kind);
+        List<String> outdated = names(noted.stream().filter(isSoundOrGone), kind);
+        try {
+            lacking.forEach(name -> destination.put(name, List.of(new byte[0])));
+            if (!outdated.isEmpty()) {
+                destination.deleteIfAllowed(outdated);
+            }
+            return Optional.empty();
+        } catch (ArchiveException failure) {
+            // Verifying a sound collection needs no right to write.
+            return lacking.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of("`backup list` will not know of this damage, since it could not be noted: "
+                            + failure.getMessage());
+        }
+    }
+
+    /** Every backup, with the noted ones among the damaged. */
+    Contents contents() {
+        Contents listed = inventory.view(Scope.ALL, ids(OF_MANIFEST)).contents();
+        Set<String> noted = ids(OF_DATA);
+        NavigableMap<String, String> damaged = new TreeMap<>(listed.damaged());
+        listed.backups().stream()
+                .map(BackupSummary::id)
+                .filter(noted::contains)
+                .forEach(id -> damaged.put(
+                        id,
+                        "`backup verify` has found the data of backup " + id + " damaged. Replace it from a copy and"
+                                + " verify it again, or remove it with `backup delete`"));
+        return new Contents(
+                listed.backups().stream()
+                        .filter(backup -> !noted.contains(backup.id()))
+                        .toList(),
+                damaged,
+                listed.unreadable(),
+                listed.damagedLog());
+    }
+
+    private Set<String> ids(String kind) {
+        return destination.list(Layout.DAMAGE).stream()
+                .filter(name -> name.endsWith(kind))
+                .map(name -> name.substring(0, name.length() - kind.length()))
+                .collect(Collectors.toSet());
+    }
+
+    private static List<String> names(Stream<String> ids, String kind) {
+        return ids.map(id -> Layout.DAMAGE + "/" + id + kind).sorted().toList();
+    }
+}

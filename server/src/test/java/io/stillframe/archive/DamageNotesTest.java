@@ -1,0 +1,60 @@
+package io.stillframe.archive;
+
+import static io.stillframe.archive.History.full;
+import static io.stillframe.archive.History.incremental;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DamageNotesTest {
+    private final MemoryDestination destination = new MemoryDestination();
+    private final Archive archive = new Archive(destination, History.KEY);
+    private final Archive withoutKey = new Archive(destination, null);
+    private final History history = History.random(1, 300, 20);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatVerifyFoundDamagedIsNotOfferedUntilItIsMended(boolean inManifest) {
+        history.backUp(archive, full(100), incremental(100, 150), full(200));
+        LongStream.range(200, 200 + Inventory.CHECKED_MAX)
+                .forEach(from -> history.backUp(archive, incremental(from, from + 1)));
+        Runnable flip = inManifest
+                ? () -> destination.files().get(Layout.manifestOf("full-100"))[40] ^= 1
+                : () -> History.flipABitOf(destination, "full-100");
+
+        flip.run();
+        archive.verify(null, Runnable::run);
+
+        assertThat(startsOfPeriods()).containsExactly(200L);
+        assertThat(withoutKey.verifiedContents().damaged()).containsOnlyKeys("full-100");
+
+        flip.run();
+        archive.verify("full-100", Runnable::run);
+
+        assertThat(startsOfPeriods()).containsExactly(100L, 200L);
+        assertThat(destination.list(Layout.DAMAGE)).isEmpty();
+    }
+
+    @Test
+    void aMissingKeyIsNoDamageAndClearsNone() {
+        history.backUp(archive, full(100), full(200));
+        History.flipABitOf(destination, "full-100");
+        archive.verify(null, Runnable::run);
+
+        assertThat(withoutKey.verify(null, Runnable::run).problems()).isNotEmpty();
+
+        assertThat(startsOfPeriods()).containsExactly(200L);
+    }
+
+    private List<Long> startsOfPeriods() {
+        return withoutKey.verifiedContents().restorable().stream()
+                .map(Period::from)
+                .toList();
+    }
+}
