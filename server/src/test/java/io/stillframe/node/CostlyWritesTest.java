@@ -8,10 +8,12 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
+import io.stillframe.sim.Scenario;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,12 @@ class CostlyWritesTest {
         cluster.awaitServing();
 
         awaitEveryAppendEverywhere();
+    }
+
+    @Test
+    void extremeSizesStayWithinTheDisksAndTheBudgets() {
+        assertThat(LongStream.rangeClosed(1, 4).mapToObj(Scenario.COSTS::run))
+                .allMatch(run -> run.counts().containsKey("writes that committed"));
     }
 
     private void awaitEveryAppendEverywhere() {

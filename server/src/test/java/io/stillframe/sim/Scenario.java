@@ -3,6 +3,7 @@ package io.stillframe.sim;
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.node.AddressScenario;
 import io.stillframe.node.CommandScenario;
+import io.stillframe.node.CostScenario;
 import io.stillframe.node.CrowdedScenario;
 import io.stillframe.node.OutageScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
@@ -53,6 +54,8 @@ public enum Scenario {
     ADDRESSES,
     /** Whole nodes on machines that withhold the processor. */
     CROWDED,
+    /** Whole nodes with small disks, under small requests that cost much. */
+    COSTS,
     /** Whole nodes that all lose power, but for one that stays off or is beyond a partition. */
     OUTAGE,
     /** Whole nodes that are all killed after splits and merges, and replay their ranges at different speeds. */
@@ -100,6 +103,7 @@ public enum Scenario {
             case REPAIR -> new RepairScenario(simulator).run();
             case COMMANDS -> new CommandScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
+            case COSTS -> new CostScenario(simulator).run();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();
             case REDIS -> new ClusterScenario(simulator, false, Extra.REDIS).run();
