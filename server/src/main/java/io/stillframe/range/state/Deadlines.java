@@ -4,8 +4,10 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,11 +74,21 @@ final class Deadlines {
             return Boolean.compare(one.isUnlimited(), other.isUnlimited());
         }
         long lead = one.deadlineFrom(timestamp) - other.deadlineFrom(timestamp);
-        long untilOvertaken = one.kind() == Lifetime.Kind.UNTIL ? lead : -lead;
-        if (one.kind() != other.kind() && untilOvertaken >= 0 && untilOvertaken < validBefore - timestamp) {
-            validBefore = timestamp + Math.max(1, untilOvertaken);
+        if (one.kind() != other.kind()) {
+            long fixed = (one.kind() == Lifetime.Kind.UNTIL ? one : other).amount();
+            Lifetime running = one.kind() == Lifetime.Kind.UNTIL ? other : one;
+            if (running.deadlineFrom(timestamp) <= fixed) {
+                validBefore = Math.min(validBefore, Math.max(timestamp + 1, whenItReaches(running, fixed)));
+            }
         }
         return Long.signum(lead);
+    }
+
+    /** The first timestamp from which a lifetime in milliseconds lasts to the deadline. Far deadlines are not in nanoseconds. */
+    private static long whenItReaches(Lifetime running, long deadline) {
+        long millis = Lifetime.epochMillisOf(deadline);
+        return TimeUnit.NANOSECONDS.convert(
+                Duration.ofMillis(millis - running.amount()).plusNanos(deadline - Lifetime.deadlineAtMillis(millis)));
     }
 
     private boolean hasPassed(long expires) {
