@@ -16,6 +16,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -200,6 +201,25 @@ class ReplaceTest extends ClusterFixture {
         assertThat(ended.changes()).isEqualTo(new KeyChanges(20, 70, 3));
         assertThat(ended.dryRun()).isTrue();
         assertThat(cluster.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+    }
+
+    @Test
+    void aKeyThatHasExpiredSinceTheBackupCountsAsAbsentFromIt() {
+        for (String key : List.of("s/gone", "s/renewed")) {
+            cluster.await(() -> cluster.client.put(Key.of(key), new byte[1], Duration.ofSeconds(30)));
+        }
+        long asOf = cluster.completed(cluster.startFull()).asOf();
+        cluster.await(() -> cluster.client.put(Key.of("s/renewed"), new byte[1]));
+        pass(31);
+        JobCalls.StartRestore restore =
+                new JobCalls.StartRestore(cluster.newRequestId(), TestCluster.URI, null, asOf, Key.of("s/"));
+
+        JobInfo dryRun = cluster.completed(cluster.call(new JobCalls.DryRunReplace(restore)));
+        JobInfo rollback = cluster.completed(cluster.startReplace(asOf, "s/"));
+
+        assertThat(List.of(dryRun.changes(), rollback.changes())).containsOnly(new KeyChanges(0, 0, 1));
+        assertThat(cluster.await(() -> cluster.client.get(Key.of("s/renewed"))).isLive())
+                .isFalse();
     }
 
     @Test

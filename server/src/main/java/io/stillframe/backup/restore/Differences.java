@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class Differences implements RestoreRows {
     private final Side wanted;
     private final Side stored;
+    private final long storedAt;
 
-    Differences(RestoreRows wanted, RestoreRows stored) {
+    /** A wanted row that has expired by the time of the stored ones counts as absent. */
+    Differences(RestoreRows wanted, RestoreRows stored, long storedAt) {
+        this.storedAt = storedAt;
         this.wanted = new Side(wanted);
         this.stored = new Side(stored);
     }
@@ -42,6 +45,7 @@ final class Differences implements RestoreRows {
                 .min(Comparator.naturalOrder())
                 .orElse(null);
         List<Version> kept = wanted.takeBefore(resume);
+        kept.removeIf(row -> Version.hasExpired(row.expires(), storedAt));
         SortedMap<Key, Version> changes = new TreeMap<>();
         kept.forEach(row -> changes.put(row.key(), row));
         long changed = 0;

@@ -168,7 +168,8 @@ public final class Loader {
                 (blocking, archive, chain, span) -> {
                     RestoreRows changes = new Differences(
                             new BackupRows(blocking, () -> archive.liveKeys(chain, span, ahead)),
-                            StoredRows.at(fence, span, replace.over()));
+                            StoredRows.at(fence, span, replace.over()),
+                            replace.over());
                     return new LogFeed(fence, replace.dryRun() ? changes.onlyCounted() : changes);
                 });
     }
@@ -187,7 +188,7 @@ public final class Loader {
     }
 
     private static Feed toward(RestoreRows wanted, Fence fence, Span span) {
-        return new LogFeed(fence, new Differences(wanted, StoredRows.at(fence, span, Request.LATEST)));
+        return new LogFeed(fence, new Differences(wanted, StoredRows.at(fence, span, Request.LATEST), Request.LATEST));
     }
 
     /** What a lane may read ahead. It gets more than the least only if that costs no lane. */
