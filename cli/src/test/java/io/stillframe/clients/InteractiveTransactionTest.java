@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +58,31 @@ class InteractiveTransactionTest {
     static void stop() {
         client.close();
         cluster.close();
+    }
+
+    @Test
+    void closingTheClientEndsTheRunsThatPauseAfterAConflict() throws InterruptedException {
+        StillframeClient closing = StillframeClient.connect(cluster.address(0));
+        CountDownLatch pausing = new CountDownLatch(16 * 8);
+        List<CompletableFuture<Void>> runs = IntStream.range(0, 16)
+                .mapToObj(i -> Key.of("closing/" + i))
+                .map(key -> CompletableFuture.runAsync(
+                        () -> closing.run(tx -> {
+                            tx.get(key);
+                            client.put(key, bytes(1));
+                            tx.delete(key);
+                            pausing.countDown();
+                            return null;
+                        }),
+                        Thread::startVirtualThread))
+                .toList();
+        pausing.await();
+
+        closing.close();
+
+        assertThat(CompletableFuture.allOf(runs.toArray(CompletableFuture[]::new)))
+                .failsWithin(Duration.ofSeconds(30))
+                .withThrowableOfType(ExecutionException.class);
     }
 
     @Test

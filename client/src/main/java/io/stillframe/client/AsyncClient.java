@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The asynchronous client. Each method means what the {@link StillframeClient} method of the same name does.
@@ -52,6 +53,7 @@ public final class AsyncClient implements AutoCloseable {
     private final Attachments attachments;
     private final Anchors anchors = new Anchors();
     private final Queue<Runnable> onClose = new ConcurrentLinkedQueue<>();
+    private volatile boolean closed;
 
     /** A node never reuses the arrays of a write, and its budgets allow for no copy of them. */
     private final boolean inNode;
@@ -225,11 +227,7 @@ public final class AsyncClient implements AutoCloseable {
 
     /** For a proxy, as {@link #writeFor} is. The wait ends once its caller may have been gone for a timeout. */
     public CompletableFuture<ChangePage> changesFor(LongSupplier goneNanos, ReadChanges call, Duration wait) {
-        CompletableFuture<ChangePage> page = new CompletableFuture<>();
-        Runnable giveUp =
-                () -> page.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, Dispatcher.CLOSED));
-        onClose.add(giveUp);
-        page.whenComplete((unused, unusedFailure) -> onClose.remove(giveUp));
+        CompletableFuture<ChangePage> page = failingOnClose();
         onLoop(attachment -> {
                     attachment.checkIsOwn(call.from());
                     LongSupplier gone = () -> page.isDone() ? Long.MAX_VALUE : goneNanos.getAsLong();
@@ -283,8 +281,28 @@ public final class AsyncClient implements AutoCloseable {
     /** Closes the client. The future completes once nothing is outstanding. */
     CompletableFuture<Void> drain() {
         CompletableFuture<Void> drained = attachments.close();
+        closed = true;
         onClose.forEach(Runnable::run);
         return drained;
+    }
+
+    CompletableFuture<Void> pause(Duration duration) {
+        CompletableFuture<Void> over = failingOnClose();
+        Futures.delay(loop, duration).whenComplete(Futures.into(over));
+        return over;
+    }
+
+    /** For a wait on a timer, which a closed loop drops. */
+    private <T extends @Nullable Object> CompletableFuture<T> failingOnClose() {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        Runnable giveUp =
+                () -> future.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, Dispatcher.CLOSED));
+        onClose.add(giveUp);
+        future.whenComplete((unused, unusedFailure) -> onClose.remove(giveUp));
+        if (closed) {
+            giveUp.run();
+        }
+        return future;
     }
 
     private CompletableFuture<OptionalLong> writeIfVersion(Step step, long version) {

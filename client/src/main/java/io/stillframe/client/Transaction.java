@@ -15,7 +15,6 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
-import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -83,7 +82,7 @@ public final class Transaction {
             }
             long pauseNanos =
                     random.nextLong(Operation.backoff(runs, PAUSE_MILLIS_MAX).toNanos());
-            blocking.await(Futures.delay(client.loop, Duration.ofNanos(pauseNanos)));
+            blocking.await(client.pause(Duration.ofNanos(pauseNanos)));
         }
     }
 
