@@ -151,17 +151,34 @@ final class TestCluster {
         return call(new Admin.ListRanges()).ranges();
     }
 
-    /** The timelines that some leaseholder obeys alone. If there are two, nothing orders their writes. */
-    List<Long> timelinesOfWriters() {
+    /** The clocks of the leaseholders that could stamp a write now. */
+    List<ClusterClock> clocksOfWriters() {
         return nodes.stream()
                 .filter(TestNode::isUp)
                 .flatMap(node -> Stream.ofNullable(node.node.ranges()))
                 .filter(ranges -> !ranges.leaseTime().spans().isEmpty())
                 .map(ranges -> ranges.timelines().clock())
-                .filter(clock -> clock.mayStampWrites() && clock.timeline() != Charter.NONE)
+                .filter(ClusterClock::mayStampWrites)
+                .toList();
+    }
+
+    /** The timelines that some leaseholder obeys alone. If there are two, nothing orders their writes. */
+    List<Long> timelinesOfWriters() {
+        return clocksOfWriters().stream()
+                .filter(clock -> clock.timeline() != Charter.NONE)
                 .map(ClusterClock::timeline)
                 .distinct()
                 .toList();
+    }
+
+    /** Delays the frames between the node and all others, each way. Clients stay near it. */
+    void moveAway(TestNode far, Duration delay) {
+        for (TestNode other : nodes) {
+            if (other != far) {
+                simulator.network().setExtraDelay(far.machine, other.machine, delay.toNanos());
+                simulator.network().setExtraDelay(other.machine, far.machine, delay.toNanos());
+            }
+        }
     }
 
     void runFor(Duration duration) {

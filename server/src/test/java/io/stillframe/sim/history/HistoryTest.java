@@ -307,6 +307,13 @@ class HistoryTest {
     }
 
     @Test
+    void catchesAWriteBelowATimeThatWasShownBefore() {
+        history.beginNow("A request for the time", Span.ALL).accept(20);
+        put(A, 10, "x");
+        assertFault("the order had reached 20");
+    }
+
+    @Test
     void catchesReplicasThatDisagree() {
         put(A, 10, "x");
         apply(A, 10, "y");
