@@ -15,7 +15,9 @@ import io.stillframe.audit.SpanHasher;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.Permit;
 import io.stillframe.protocol.Codec;
+import io.stillframe.range.Ranges;
 import io.stillframe.range.SealedData;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.storage.Store;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,23 @@ class ArchitectureTest {
                         .or(target(name("writeVersion")))
                         .or(target(name("readVersion")))
                         .or(target(name("readEnum"))))
+                .check(PRODUCT);
+    }
+
+    /** It may lag by a whole outage. See journal/time-after-an-outage.md before adding a class. */
+    @Test
+    void fewClassesReadTheRoughClock() {
+        String keepingTime = "ClusterClock|Timelines|Timekeeper|Company|RangeHost|Outbox|Reporter|LeaderCalls|Node";
+        String delayed = "Agent|ChangeReader|Inquiries|Recovery|SpanCheck|Transaction";
+        String reporting = "DamageRepair|DifferingReplicas|ReplicaAudit|HeldLeases|WaitingRoom|FrontDoor|LoopParts";
+        String repairing = "BackupService|RepairDesk|BuildingSite|LocalRepairs";
+        noClasses()
+                .that()
+                .haveNameNotMatching(
+                        ".*\\.(%s)(\\$.*)?".formatted(String.join("|", keepingTime, delayed, reporting, repairing)))
+                .should()
+                .accessTargetWhere(target(name("now"))
+                        .and(target(owner(assignableTo(ClusterClock.class).or(assignableTo(Ranges.class))))))
                 .check(PRODUCT);
     }
 

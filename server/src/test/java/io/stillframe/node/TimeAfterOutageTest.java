@@ -1,12 +1,12 @@
 package io.stillframe.node;
 
-import io.stillframe.environment.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Condition;
@@ -54,7 +54,8 @@ class TimeAfterOutageTest {
         cluster.result(cluster.client().put(KEY, new byte[1], OUTAGE.dividedBy(2)));
         comeBackWithoutTime();
 
-        assertThat(onceTheFourthIsBack(cluster.client().scan(OF_KEY, 10)).rows()).isEmpty();
+        assertThat(onceTheFourthIsBack(cluster.client().scan(OF_KEY, 10)).rows())
+                .isEmpty();
     }
 
     @Test
@@ -73,7 +74,8 @@ class TimeAfterOutageTest {
         long end = comeBackWithoutTime();
 
         long since = onceTheFourthIsBack(cluster.client().now(OF_KEY));
-        cluster.eventually("history to age", () -> cluster.withId(3).disk.store().gcThreshold() > end - 20 * SECOND);
+        cluster.eventually(
+                "history to age", () -> cluster.withId(3).disk.store().gcThreshold() > end - 20 * SECOND);
         cluster.runFor(Duration.ofSeconds(2));
 
         Write watching = PAYMENT.withConditions(List.of(new Condition.UnchangedSince(KEY, since)));
@@ -85,7 +87,9 @@ class TimeAfterOutageTest {
         long written = cluster.put("k", "old");
         long end = comeBackWithoutTime();
 
-        assertThat(onceTheFourthIsBack(cluster.client().getAsOf(KEY, end - SECOND)).timestamp()).isEqualTo(written);
+        assertThat(onceTheFourthIsBack(cluster.client().getAsOf(KEY, end - SECOND))
+                        .timestamp())
+                .isEqualTo(written);
     }
 
     @Test
@@ -156,6 +160,21 @@ class TimeAfterOutageTest {
     }
 
     @Test
+    void aFeedShowsNoWriteBeforeItsTime() {
+        long from = cluster.put("k", "old");
+        // As if its bounds were wide.
+        fourth.node.ranges().timelines().clock().stampAbove(from + SECOND);
+        cluster.newClient(fourth).put(YONDER, new byte[1]);
+        cluster.runFor(Duration.ofMillis(100));
+
+        Span span = new Span(YONDER, YONDER.next());
+        ChangePage page = cluster.result(cluster.newClient(fourth).changes(span, from, 10, Duration.ofSeconds(5)));
+
+        assertThat(cluster.put("k", "effect"))
+                .isGreaterThan(page.versions().getFirst().timestamp());
+    }
+
+    @Test
     void untilAllAreUpgradedAStartOutlastsWhateverTheClocksShowed() {
         TestCluster mixed = new TestCluster();
         for (int release : List.of(Release.CURRENT, Release.CURRENT, Release.V0_7_0)) {
@@ -184,7 +203,8 @@ class TimeAfterOutageTest {
     private void assertExpired(Write payment) {
         assertThatThrownBy(() -> cluster.result(cluster.client().write(payment)))
                 .isInstanceOfSatisfying(
-                        StillframeException.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.EXPIRED));
+                        StillframeException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.EXPIRED));
     }
 
     private List<JobInfo> jobs() {

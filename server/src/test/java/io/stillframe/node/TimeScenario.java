@@ -1,12 +1,12 @@
 package io.stillframe.node;
 
-import io.stillframe.protocol.Key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ChangePage;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Now;
 import io.stillframe.protocol.NowIn;
 import io.stillframe.protocol.Span;
@@ -45,10 +45,18 @@ public final class TimeScenario {
         long first = cluster.put("k", "first");
         AsyncClient client = cluster.newClient(simulator.pick(cluster.nodes));
         keepAsking("a client's now", client::now);
-        keepAsking("a node's now", () -> cluster.send(simulator.pick(cluster.nodes), new Now()).thenApply(Now.Reply::timestamp));
-        keepAsking("a span's now", () -> cluster.send(simulator.pick(cluster.nodes), new NowIn(Span.ALL)).thenApply(Now.Reply::timestamp));
+        keepAsking(
+                "a node's now",
+                () -> cluster.send(simulator.pick(cluster.nodes), new Now()).thenApply(Now.Reply::timestamp));
+        keepAsking(
+                "a span's now",
+                () -> cluster.send(simulator.pick(cluster.nodes), new NowIn(Span.ALL))
+                        .thenApply(Now.Reply::timestamp));
         keepAsking("a scan", () -> client.scan(Span.ALL, 1).thenApply(ScanPage::timestamp));
-        keepAsking("a feed", () -> client.changes(Span.ALL, first, 100, Duration.ZERO).thenApply(ChangePage::resolved), false);
+        keepAsking(
+                "a feed",
+                () -> client.changes(Span.ALL, first, 100, Duration.ZERO).thenApply(ChangePage::resolved),
+                false);
         watchWriters();
 
         for (int cut = 0; cut < POWER_CUTS; cut++) {
@@ -56,7 +64,8 @@ public final class TimeScenario {
             runForUpTo(Duration.ofSeconds(20));
             cutPower();
             long shownBefore = shown;
-            // An older client could send it into a dead connection, and may not repeat it by a clock that is now behind.
+            // An older client could send it into a dead connection, and may not repeat it by a clock that is now
+            // behind.
             AsyncClient writer = cluster.newClient(simulator.pick(cluster.nodes));
             assertThat(cluster.result(writer.put(Key.of("k"), new byte[1]))).isGreaterThan(shownBefore);
         }
@@ -91,7 +100,10 @@ public final class TimeScenario {
             wallError = wallError.minusSeconds(simulator.pick(List.of(5, 3600)));
             cluster.nodes.forEach(node -> node.machine.setWallError(wallError));
         }
-        outageEnd = cluster.nodes.stream().mapToLong(node -> node.machine.wallNanos()).min().orElseThrow();
+        outageEnd = cluster.nodes.stream()
+                .mapToLong(node -> node.machine.wallNanos())
+                .min()
+                .orElseThrow();
 
         TestNode last = simulator.pick(cluster.nodes);
         cluster.nodes.stream().filter(node -> node != last).forEach(TestNode::start);
@@ -123,7 +135,8 @@ public final class TimeScenario {
                 shown = Math.max(shown, time);
                 requireWritersAhead();
             }
-            simulator.after(simulator.between(Duration.ofMillis(5), Duration.ofMillis(500)), () -> ask(what, question, isNow));
+            simulator.after(
+                    simulator.between(Duration.ofMillis(5), Duration.ofMillis(500)), () -> ask(what, question, isNow));
         });
     }
 

@@ -9,7 +9,8 @@
  *   <li>A write is marked, then stamped at the clock's upper bound, and answered once the lower bound has passed its stamp.
  *   <li>A read of the newest state notes its keys' marks as it arrives, waits until those are applied, and then checks the
  *       lease. So it has every write that is stamped up to its arrival. It is answered once its versions have passed too.
- *   <li>"Now" is at or above the newest stamp that a leaseholder has logged. A read as of a timestamp waits for a seal.
+ *   <li>"Now" is at or above the newest stamp that a leaseholder has logged, and is shown once it has passed for good. A
+ *       read as of a timestamp waits for a seal.
  *   <li>Only {@link io.stillframe.range.replica.WriteMarks} knows of writes in flight. Exports never wait for it, and
  *       reserve nothing in it.
  * </ol>
@@ -28,6 +29,7 @@
  *   <tr><td>When a write may be logged, or answered</td><td>{@code WritePath}</td></tr>
  *   <tr><td>What a write does</td><td>{@code range.state}</td></tr>
  *   <tr><td>When any answer may be revealed</td><td>{@code CommitWait}</td></tr>
+ *   <tr><td>When the time may be revealed</td><td>{@code Present}</td></tr>
  * </table>
  */
 @NullMarked

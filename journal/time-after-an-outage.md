@@ -1,0 +1,62 @@
+# The time that clients are shown
+
+## The problem
+
+Up to 0.7.0 a leaseholder answered a question for "now" at once, with whatever its clock had. That failed in three ways.
+
+| The clock showed | So that | Bugs |
+|---|---|---|
+| A guess, which omits an outage | "Now" was long ago | [Ages](bugs/age-counts-from-before-an-outage-and-rolls-back-too-far.md), [scans](bugs/scan-shows-keys-that-expired-in-an-outage.md), [watches](bugs/fresh-watch-fails-after-an-outage.md) |
+| Its upper bound | Other nodes still stamped writes below it | [`SF.NOW`](bugs/now-runs-ahead-on-a-slow-link.md), [feeds](bugs/feed-shows-a-write-before-its-time.md) |
+| A time that no disk had | A start with slow wall clocks went through it again | [Payments](bugs/payment-lands-after-now-has-passed-its-deadline.md), [feeds](bugs/feed-skips-writes-after-a-power-cut-with-slow-clocks.md) |
+
+## The rule
+
+Every "now" comes from leaseholders, through `Present`. A node gives a time only if it could stamp a write, only once its lower bound has passed
+that time, and only once it has applied an entry that is at most a second older. An idle node seals one range for that. After a power cut the
+new timeline is established only once it is a second beyond the logs. So the proof for writes covers these times too: an entry is on a majority of its
+range, and the change hears one of them. Right wall clocks have put that second behind them during the reboot, and nobody waits.
+
+| Option | Verdict |
+|---|---|
+| Each node saves a ceiling ahead of its clock | It is on one disk, which may be the one that stays off. Every quick start would wait many seconds. Reasoned |
+| Start 20 s above the logs | Ahead of right clocks, so keys expire early. Reasoned |
+| Always wait those 20 s | The time is saved by no deadline, so a stuck disk breaks it. Kept only until all nodes are upgraded |
+| Seal for every question | A log entry on every node for each `SF.NOW`. Reasoned |
+| Seal only in feeds | Leaves `SF.NOW`. Reasoned |
+| Show the lower bound, and do not wait | It can be below an acknowledged write, or a deadline that another range has shown as passed. Reasoned |
+| **Stay within a second of a committed entry** | Built |
+
+## The rough clock's other users
+
+It is still a time that has passed, so it may show that something is over. `ArchitectureTest` lists who reads it. Those that are left were judged by reading.
+
+| User | Now |
+|---|---|
+| `EXISTS` of large values, `TTL`, `run`, feeds, the times of backups, fingerprints and standbys | They ask for "now" |
+| The refusal of a timestamp as `FUTURE` | Only by a node with bounds. Otherwise the request waits |
+| New jobs and schedules | Refused with `UNAVAILABLE` until the metadata leader's clock is set |
+| Jobs' steps, `history.max-hold`, restores' holds, schedules' runs, rounds and pruning | Wait until then |
+| Garbage collection, the janitor, transactions' timeouts and recovery | A lagging clock only delays them |
+| `Inquiries`, `SpanCheck` | An earlier time proves less, and they try again |
+| Frames, reports, meters, `Company` | They need only a time that has passed |
+| A job's elapsed time, the backup lag, the time of a cancel, the times in warnings, `ExportTrail` | Still rough until the clock is set |
+| A repair's own notes of time | Still rough, since it must run without cluster time. Its new ranges open only with bounds |
+
+## Cost
+
+- Scans, `WATCH` of an absent key, `TTL`, feeds and `SF.NOW` stop on a node whenever its writes do. Gets go on.
+- Each of them waits for the width of the leaseholder's bounds, about a round trip. A far node slows every "now" that it has a part in. We did not measure this.
+- An idle node that is asked for the time logs about an entry a second, and that question takes as long as a write.
+- Until all nodes are upgraded, a start after a power cut waits until 20 s have passed, by the wall clocks or since the start.
+
+## In a mixed cluster
+
+No message or entry is new. Leaseholders of 0.7.0 answer as before. The 20 s cover them only if an upgraded node leads the change.
+
+## Do the tests notice?
+
+With the fix taken out, 12 of the 13 cases of `TimeAfterOutageTest` fail; the other shows that gets need no time. So do 27 of the first 30 seeds of the `time` scenario.
+
+That scenario first wrote through a client from before the cut, and got `UNKNOWN` in seeds 78 and 90. The write had gone into a dead connection, and by
+our reading the client rightly did not repeat it by a clock that was now behind. It now takes a new client.
