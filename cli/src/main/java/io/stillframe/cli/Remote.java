@@ -7,6 +7,7 @@ import io.stillframe.meta.Admin;
 import io.stillframe.net.Seeds;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.Errand;
@@ -44,6 +45,7 @@ final class Remote implements AutoCloseable {
     private @Nullable AsyncClient client;
     private @Nullable String chosen;
     private @Nullable String lastFailed;
+    private boolean hasChangedSomething;
 
     Remote(List<String> addresses, @Nullable Path certs) {
         this.addresses = addresses;
@@ -91,7 +93,9 @@ final class Remote implements AutoCloseable {
             Errand.Way way = null;
             try {
                 way = findWay.get();
-                return Futures.await(errand.attempt(way));
+                R reply = Futures.await(errand.attempt(way));
+                hasChangedSomething |= call instanceof Directive<R> directive && !directive.dryRun();
+                return reply;
             } catch (StillframeException e) {
                 lastFailed = chosen == null ? lastFailed : chosen;
                 chosen = null;
@@ -100,11 +104,18 @@ final class Remote implements AutoCloseable {
                         ? sinceFirstFailure.hasLasted(DOUBT_TIME)
                         : way == null || sinceFirstFailure.hasLasted(retryTime);
                 if (outOfTime || !errand.isWorthRepeating(e)) {
-                    throw errand.giveUp(e);
+                    throw errand.giveUp(hasChangedSomething ? afterAChange(e) : e);
                 }
                 Futures.await(Futures.delay(loop, RETRY_PAUSE));
             }
         }
+    }
+
+    /** Many commands go on after a change, if only to wait for it. */
+    private static StillframeException afterAChange(StillframeException failure) {
+        return new StillframeException(
+                failure.code(),
+                failure.getMessage() + "\nWhat this command has already done or started stays in effect.");
     }
 
     /** One attempt at one node, which ends if that falls silent. Any thread may make it. */

@@ -7,7 +7,6 @@ import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
@@ -101,7 +100,7 @@ final class RepairCommand extends ClusterAction {
     private RepairReport carryOut(RepairRanges request) throws InterruptedException {
         String told = null;
         while (true) {
-            RepairReport report = step(request, /* begun= */ told != null);
+            RepairReport report = cluster().callAnyNode(request);
             if (report.waitingFor() == null) {
                 return report;
             }
@@ -111,14 +110,6 @@ final class RepairCommand extends ClusterAction {
                         + told + ".");
             }
             Thread.sleep(PAUSE);
-        }
-    }
-
-    private RepairReport step(RepairRanges request, boolean begun) {
-        try {
-            return cluster().callAnyNode(request);
-        } catch (StillframeException e) {
-            throw begun ? request.inDoubt(e.getMessage()) : e;
         }
     }
 

@@ -23,6 +23,9 @@ public final class Errand<R> {
     /** How nodes up to 0.7.0 answer a call that they do not know. Later ones know this one from their start. */
     private static final String NO_PERMITS = "the node does not serve " + TakePermit.class.getSimpleName();
 
+    /** How they refuse a call, even one that they have passed on to a leader. */
+    private static final String LEADERLESS = "the metadata group has no leader";
+
     private static final int RENEWALS_MAX = 50;
 
     /** Sends a call once, as {@link RpcCaller} does. */
@@ -119,6 +122,9 @@ public final class Errand<R> {
             return Futures.failed(ErrorCode.UNAVAILABLE, "the node has yet to hear that the upgrade has ended");
         }
         return way.send(call).whenComplete(this::noteDoubt).exceptionallyCompose(failure -> {
+            if (Futures.messageOf(failure).startsWith(LEADERLESS)) {
+                inDoubt = true;
+            }
             hopeless = inDoubt && !directive.toleratesCopies();
             return hopeless
                     ? Futures.failed(

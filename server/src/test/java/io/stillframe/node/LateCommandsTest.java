@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
@@ -78,6 +79,32 @@ class LateCommandsTest {
         cluster.runFor(PAUSE);
 
         assertThat(retention()).isEqualTo("5h");
+    }
+
+    @Test
+    void theCallOfAnOldCommandLineDoesNothingEvenIfItIsNotSeenToHangUp() {
+        form(Release.CURRENT);
+        whenSent(SHORTEN, 0, () -> follower.freeze(PAUSE));
+        caller.call(follower.address, SHORTEN, Duration.ofSeconds(1));
+        cluster.runFor(Duration.ofMillis(50));
+        cluster.simulator.network().block(terminal.machine(), follower.machine);
+        cluster.result(cluster.send(leader, LENGTHEN));
+        cluster.runFor(PAUSE.multipliedBy(2));
+
+        KnownIssue.expectedToFail("10s", () -> assertThat(retention()).isEqualTo("5h"));
+    }
+
+    @Test
+    void duringAnUpgradeACommandWhoseOutcomeIsUnknownDoesNotOvertakeALaterOne() {
+        form(Release.V0_7_0);
+        whenSent(SHORTEN, 0, () -> follower.freeze(PAUSE));
+        Errand.once(SHORTEN, wayTo(follower));
+        cluster.runFor(Duration.ofMillis(50));
+        cluster.simulator.network().block(terminal.machine(), follower.machine);
+        cluster.result(cluster.send(leader, LENGTHEN));
+        cluster.runFor(PAUSE.multipliedBy(2));
+
+        KnownIssue.expectedToFail("10s", () -> assertThat(retention()).isEqualTo("5h"));
     }
 
     @Test
