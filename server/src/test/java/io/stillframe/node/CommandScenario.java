@@ -203,12 +203,13 @@ public final class CommandScenario {
         }
     }
 
-    /** Strikes once, at or just after one of the first frames that name the call. */
+    /** Strikes once, at or just after the call is sent, by the operator or to the leader. */
     private void ambush(String kind) {
         int leader = ask(new Admin.GetStatus()).metaLeader();
-        int[] framesLeft = {simulator.random().nextInt(4)};
+        int[] framesLeft = {simulator.random().nextInt(2)};
         simulator.network().watchFrames((_, frame) -> {
-            if (new String(frame, ISO_8859_1).contains(kind) && framesLeft[0]-- == 0) {
+            String text = new String(frame, ISO_8859_1);
+            if (text.contains(kind) && !text.contains("TakePermit") && framesLeft[0]-- == 0) {
                 long delayNanos =
                         simulator.chance(0.4) ? 0 : simulator.between(Duration.ofMillis(1), Duration.ofMillis(30));
                 simulator.after(delayNanos, () -> strike(simulator.pick(List.of(Fault.values())), leader));

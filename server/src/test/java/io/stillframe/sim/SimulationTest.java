@@ -79,6 +79,12 @@ class SimulationTest {
     }
 
     @Test
+    void operatorsCommandsTakeEffectAtMostOnceAndNeverLate() {
+        assertThat(eventsOf(Scenario.COMMANDS, 10))
+                .contains("commands: done", "commands: UNKNOWN", "faults: PAUSED_RECEIVER", "faults: KILLED_LEADER");
+    }
+
+    @Test
     void standbysAndReplacementsAreExactThroughFaults() {
         assertThat(eventsOf(Scenario.RECOVERY, 20))
                 .contains(
