@@ -8,6 +8,8 @@
  *   <li>A replica is deleted only on proof: a descriptor of a later generation that leaves this node out, or that
  *       covers the replica's start. A frozen replica stays even then, until its left neighbour here has applied the
  *       merge.
+ *   <li>A replica that cannot apply an entry keeps its data until it is offered a copy from past that entry.
+ *   <li>After a restart, a range with a log and no replica may only be waiting for its split to be replayed.
  *   <li>A range's tombstone is never dropped, since nothing bounds how late a deposed leader may offer an old state.
  *   <li>A range's log holds one change at a time. Its leader checks each against the range's own state, since the
  *       caller's directory may lag. A change that has already happened is a success.
