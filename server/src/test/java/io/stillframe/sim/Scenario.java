@@ -6,6 +6,7 @@ import io.stillframe.node.CommandScenario;
 import io.stillframe.node.CostScenario;
 import io.stillframe.node.CrowdedScenario;
 import io.stillframe.node.OutageScenario;
+import io.stillframe.node.TimeScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.Extra;
@@ -58,6 +59,8 @@ public enum Scenario {
     COSTS,
     /** Whole nodes that all lose power, but for one that stays off or is beyond a partition. */
     OUTAGE,
+    /** Whole nodes that lose power again and again, while clients only ask for the time. */
+    TIME,
     /** Whole nodes that are all killed after splits and merges, and replay their ranges at different speeds. */
     REPLAY,
     /** Whole nodes that are paused or killed just as an operator's command is on its way. */
@@ -99,6 +102,7 @@ public enum Scenario {
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
             case OUTAGE -> new OutageScenario(simulator).run();
+            case TIME -> new TimeScenario(simulator).run();
             case REPLAY -> new ReplayScenario(simulator).run();
             case REPAIR -> new RepairScenario(simulator).run();
             case COMMANDS -> new CommandScenario(simulator).run();

@@ -1,0 +1,18 @@
+package io.stillframe.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A quick, fixed set of seeds. {@code bench/simulate --scenario time} runs many. */
+class TimeSimulationTest {
+    @Test
+    void noTimeThatIsShownIsStaleOrComesAgain() {
+        assertThat(Scenario.TIME.eventsOfFirst(12))
+                .contains(
+                        "far nodes",
+                        "starts with slow wall clocks",
+                        "times shown by a node's now",
+                        "times shown by a feed");
+    }
+}
