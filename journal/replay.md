@@ -47,6 +47,8 @@ A stranded replica asks for its copy up to half a second later. Frozen replicas,
 
 ## The simulator's count of copies
 
-The `replay` scenario first demanded that a key never has fewer copies than replicas, less the lost disks. That holds only where replicas cannot move.
+Without the fixes, 36 of 100 seeds of the `replay` scenario fail, 28 of them for vanished copies.
+
+That check first demanded that a key never has fewer copies than replicas, less the lost disks. That holds only where replicas cannot move.
 In one seed a follower missed a split, was removed from the left half, and so lost its outdated keys of the right half, which a majority had.
 With spare nodes, the check therefore demands a majority.

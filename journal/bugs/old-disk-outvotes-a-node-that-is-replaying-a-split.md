@@ -12,7 +12,7 @@ A disk's doubt could also end before such a range had caught up.
 
 **A mixed cluster.** The refusal is one that every release understands. A replaying node of 0.7.0 is still passed over.
 
-**Tests.** `ReplayTest`. The simulator's `replay` scenario puts old disks beside replays.
+**Tests.** `ReplayTest`. The simulator's `replay` scenario catches the bug in 2 seeds of 100.
 
 **Cost.** After a reboot, a new range may wait for the node with the longest log to replay the split.
 

@@ -13,6 +13,6 @@ longer vouches for voters that a log has replaced.
 
 **A mixed cluster.** The survey's fields are the same. A node of 0.7.0 still answers too low.
 
-**Tests.** `ReplayTest`. The simulator's `replay` scenario starts nodes with slow clocks.
+**Tests.** `ReplayTest`. The simulator's `replay` scenario starts nodes with slow clocks, but its users write to every range. It missed the bug in 100 seeds.
 
 **Cost.** A change of timeline may wait for a silent node while a range's voters are changing.
