@@ -79,8 +79,10 @@ public final class DeletionScenario {
             if (merge != null) {
                 new MergeRun(archive.merges(), merge, () -> 0)
                         .run(MergeRun.Part.WHOLE, Runnable::run, 0, random, _ -> {});
+                // The merged fulls between these two are then the only sound ones.
                 if (simulator.chance(0.2)) {
                     damage(merge.id());
+                    damage(archive.list().getFirst().id());
                 }
             }
         } catch (ArchiveException _) {

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -114,6 +115,35 @@ class KeyChangeTest {
         pass(40);
 
         assertThat(jobs()).anyMatch(job -> job.state() == JobState.FAILED);
+        assertGoesOnWith(newKey);
+    }
+
+    @Test
+    void theMomentsOfABackupThatIsDeletedDuringTheFirstEncryptedFullAreSavedAgain() {
+        cluster.set("history.retention", "30s");
+        begin(null, false);
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        cluster.load(400, 400);
+        cluster.set("export.rate", "1KiB");
+        MixedCollections.giveFirstKey(destination.withoutFaults(), newKey);
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(12);
+
+        with(newKey).deletions().delete(Set.of(listing.list().getLast().id()), now(), Runnable::run);
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(40);
+        cluster.set("export.rate", "unlimited");
+        while (jobs().stream().anyMatch(job -> job.state() == JobState.RUNNING)) {
+            simulator.runFor(Duration.ofMillis(1));
+        }
+        // So that no survey can put the hold right in time.
+        destination.beforeEachCall((_, _) -> {
+            throw MemoryDestination.outage();
+        });
+        pass(5);
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+        pass(40);
+
         assertGoesOnWith(newKey);
     }
 

@@ -25,6 +25,8 @@ public final class Protections {
     /** As much as a nearly full disk grants the rounds of a continuous backup. */
     private static final Duration TIME_TO_SAVE = Duration.ofMinutes(10);
 
+    private static final Duration LEAST_TIME_TO_SAVE = Duration.ofSeconds(30);
+
     private static final int NODES_TO_SPARE_ONE = 3;
 
     private final Term term;
@@ -159,7 +161,8 @@ public final class Protections {
 
     /**
      * What an incremental lets go of is lost for good, while the cluster does without one full node as without a dead one.
-     * So it gets a little time, unless a second node is out.
+     * So it gets a little time, unless a second node is out. Even then a schedule's gets a moment, while every disk
+     * still takes writes.
      */
     private boolean maySaveFirst(Job job) {
         if (job.kind() != JobKind.INCREMENTAL || term.time() - job.startedAt() > TIME_TO_SAVE.toNanos()) {
@@ -168,6 +171,11 @@ public final class Protections {
         List<NodeStatus> members = term.leader().nodes().stream()
                 .filter(node -> node.state().mayReturn())
                 .toList();
+        if (job.order().schedule() != Order.BY_OPERATOR
+                && term.time() - job.startedAt() < LEAST_TIME_TO_SAVE.toNanos()
+                && members.stream().noneMatch(node -> node.live() && node.disk().full())) {
+            return true;
+        }
         return members.size() >= NODES_TO_SPARE_ONE
                 && members.stream()
                                 .filter(node -> !node.live() || node.disk().nearlyFull())

@@ -6,6 +6,9 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Protection;
 import io.stillframe.meta.Setting;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
 
@@ -14,11 +17,17 @@ import java.util.stream.LongStream;
  * A hold follows from the schedule's row, today's settings and the disks alone. No event sets or ends one.
  */
 final class HeldHistory {
+    /** A schedule makes an extra run when only this part of {@code history.max-hold} is left. */
+    private static final int LAST_PART_OF_HOLD = 10;
+
     private final Term term;
     private final ReadTimes times;
     private final Protections protections;
     private final ScheduleStore store;
     private final ContinuousSchedules continuous;
+
+    /** By schedule, the start of the unsaved history for which this term has made an extra run. */
+    private final Map<Long, Long> lastChances = new HashMap<>();
 
     HeldHistory(Term term, ReadTimes times, ScheduleStore store, ContinuousSchedules continuous) {
         this.term = term;
@@ -35,10 +44,7 @@ final class HeldHistory {
 
     /** Follows the settings, the disks and the rounds. */
     void keepUpToDate(Schedule schedule) {
-        Optional<Protection> present = term.leader().protections().stream()
-                .filter(protection -> protection.owner().equals(ScheduleStore.owner(schedule.id())))
-                .findFirst();
-        if (!present.equals(neededBy(schedule))) {
+        if (!store.holdOf(schedule.id()).equals(neededBy(schedule))) {
             hold(schedule, term.leader().changes()).commit();
         }
     }
@@ -47,6 +53,36 @@ final class HeldHistory {
     boolean hasLost(Schedule schedule) {
         return coversEveryMoment(schedule)
                 && !isRetained(store.reachOf(schedule).saved());
+    }
+
+    /** Whether an incremental must start now, since the hold is about to end. It says so once for the same history. */
+    boolean takeLastChance(Schedule schedule) {
+        long end = schedule.heldFrom();
+        boolean due = hasLastChance(schedule)
+                && (protections.diskObjection(end) != null
+                        || expiryOf(schedule, end) - term.time() < maxHoldNanos() / LAST_PART_OF_HOLD);
+        if (due) {
+            lastChances.put(schedule.id(), end);
+        }
+        return due;
+    }
+
+    /** A continuous schedule starts a job by itself whenever its rounds fall behind. */
+    private boolean hasLastChance(Schedule schedule) {
+        return coversEveryMoment(schedule)
+                && schedule.chained()
+                && !schedule.paused()
+                && !schedule.continuous()
+                && isRetained(schedule.heldFrom())
+                && !Objects.equals(lastChances.get(schedule.id()), schedule.heldFrom());
+    }
+
+    private long expiryOf(Schedule schedule, long end) {
+        return Math.max(schedule.heldSince(), end) + maxHoldNanos();
+    }
+
+    private long maxHoldNanos() {
+        return term.leader().settings().get(Setting.HISTORY_MAX_HOLD).toNanos();
     }
 
     private Changes hold(Schedule schedule, Changes changes) {
@@ -60,8 +96,6 @@ final class HeldHistory {
         if (!coversEveryMoment(schedule)) {
             return Optional.empty();
         }
-        long maxHoldNanos =
-                term.leader().settings().get(Setting.HISTORY_MAX_HOLD).toNanos();
         return LongStream.of(
                         schedule.heldFrom(),
                         schedule.lastSuccess(),
@@ -70,9 +104,7 @@ final class HeldHistory {
                 .sorted()
                 .filter(end -> isRetained(end) && disksAllow(schedule, end))
                 .mapToObj(end -> new Protection(
-                        ScheduleStore.owner(schedule.id()),
-                        times.historyFor(end),
-                        Math.max(schedule.heldSince(), end) + maxHoldNanos))
+                        ScheduleStore.owner(schedule.id()), times.historyFor(end), expiryOf(schedule, end)))
                 .filter(hold -> hold.expiresAt() > term.time())
                 .findFirst();
     }
@@ -80,6 +112,7 @@ final class HeldHistory {
     /** Rounds that keep up need only the last few minutes, which even a nearly full disk must grant. */
     private boolean disksAllow(Schedule schedule, long end) {
         return protections.diskObjection(end) == null
+                || hasLastChance(schedule)
                 || (schedule.continuous() && continuous.keepsUp(schedule) && end >= continuous.neededFrom(schedule));
     }
 

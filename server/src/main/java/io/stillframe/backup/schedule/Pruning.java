@@ -8,6 +8,7 @@ import io.stillframe.archive.Contents;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.Retention;
 import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.BackupPlan;
 import io.stillframe.backup.jobs.Coordinator;
@@ -92,6 +93,7 @@ final class Pruning {
         Set<String> abandoned = coordinator.abandonedNames();
         String clusterId = term.cluster().clusterId();
         long now = term.time();
+        long keepAsked = lastSucceededAt(schedule) - schedule.keepNanos();
         // The next rounds, like a slow incremental, must have something to follow.
         long roundsFrom = schedule.continuous() ? store.reachOf(schedule).folded() : now;
         ReadBacks reading =
@@ -102,8 +104,8 @@ final class Pruning {
                 .call(schedule.location(), archive -> {
                     DestinationCheck.requireCollection(archive, schedule.location());
                     boolean pruned = false;
-                    if (schedule.keepNanos() > 0) {
-                        long keepFrom = keepFrom(Math.min(now - schedule.keepNanos(), roundsFrom), jobs, archive);
+                    if (schedule.keepNanos() > 0 && !schedule.paused()) {
+                        long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
                         pruned = prune(
                                 schedule,
                                 archive,
@@ -148,6 +150,14 @@ final class Pruning {
                         request(schedule.id());
                     }
                 });
+    }
+
+    /** Ages count from then, or each new coordinator would prune more of a schedule whose runs all fail. */
+    private long lastSucceededAt(Schedule schedule) {
+        return coordinator.all().stream()
+                .filter(job -> job.order().schedule() == schedule.id() && job.state() == JobState.COMPLETE)
+                .mapToLong(job -> requireNonNull(job.outcome()).at())
+                .reduce(schedule.lastSuccess(), Math::max);
     }
 
     /** Runs on a worker, and says whether any backup went. A pass that fails may have deleted some. */

@@ -10,7 +10,10 @@ import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
+import io.stillframe.meta.Protection;
+import io.stillframe.meta.Setting;
 import io.stillframe.protocol.Json;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -141,10 +144,21 @@ final class ScheduleStore implements SavedSchedules {
         if (schedule != null && schedule.merges()) {
             proofsOf(id).forget(deleteMerge(id, changes));
         }
+        // A schedule is changed by dropping it and creating another, which must find the unsaved history.
+        Duration retention = term.leader().settings().get(Setting.HISTORY_RETENTION);
+        holdOf(id)
+                .ifPresent(hold -> changes.protect(
+                        Protection.forOneRetention("dropped " + owner(id), hold.timestamp(), term.time(), retention)));
         changes.delete(schedules, Term.rowKey(id))
                 .delete(reaches, Term.rowKey(id))
                 .release(owner(id))
                 .commit();
+    }
+
+    Optional<Protection> holdOf(long id) {
+        return term.leader().protections().stream()
+                .filter(protection -> protection.owner().equals(owner(id)))
+                .findFirst();
     }
 
     /** Gives it another key or collection, which may stand elsewhere. */

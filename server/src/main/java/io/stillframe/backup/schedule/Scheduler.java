@@ -103,7 +103,8 @@ public final class Scheduler {
     }
 
     private void tick(Schedule schedule) {
-        held.keepUpToDate(schedule);
+        saveBeforeLettingGo(schedule);
+        held.keepUpToDate(current(schedule));
         if (retimed.add(schedule.id())) {
             bringForward(current(schedule), JobKind.FULL);
             bringForward(current(schedule), JobKind.INCREMENTAL);
@@ -142,11 +143,19 @@ public final class Scheduler {
         }
     }
 
+    private void saveBeforeLettingGo(Schedule schedule) {
+        if (!isUnderWay(schedule, JobKind.INCREMENTAL) && held.takeLastChance(schedule)) {
+            start(schedule, JobKind.INCREMENTAL, term.time());
+        }
+    }
+
+    private boolean isUnderWay(Schedule schedule, JobKind kind) {
+        return coordinator.unfinishedOf(schedule.id()).stream().anyMatch(job -> job.kind() == kind);
+    }
+
     private void startIfRoundsCannotGoOn(Schedule schedule) {
         JobKind kind = kindFor(schedule, JobKind.INCREMENTAL);
-        boolean underWay = coordinator.unfinishedOf(schedule.id()).stream().anyMatch(job -> job.kind() == kind);
-
-        if (!underWay && continuous.takeNeedForJob(schedule, kind)) {
+        if (!isUnderWay(schedule, kind) && continuous.takeNeedForJob(schedule, kind)) {
             start(schedule, JobKind.INCREMENTAL, term.time());
         }
     }
@@ -206,13 +215,14 @@ public final class Scheduler {
     }
 
     /**
-     * Notes what the job itself has added, so that neither the hold nor the next run waits for a survey. A full without
-     * history moves no hold, since the time before it is still to be saved.
+     * Notes what the job itself has added, so that neither the hold nor the next run waits for a survey. A job that starts
+     * later than the hold does not move it, since the time between is still to be saved.
      */
     private void onSuccess(Schedule schedule, Job job, Changes changes) {
         long asOf = job.asOf();
         Schedule next = schedule.madeUpFor(job.kind(), job.startedAt()).withSuccess(asOf);
-        if (job.backup().holdsHistory() || schedule.lastSuccess() == 0 || held.hasLost(schedule)) {
+        boolean joinsOn = job.backup().holdsHistory() && job.backup().oldest() <= schedule.heldFrom();
+        if (joinsOn || schedule.lastSuccess() == 0 || held.hasLost(schedule)) {
             next = next.withCoveredTo(Math.max(schedule.heldFrom(), asOf), term.time());
         }
         if (!schedule.chained() && schedule.continuesAt(job.order().collection())) {

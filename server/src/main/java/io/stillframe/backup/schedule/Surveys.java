@@ -11,6 +11,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.Order;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
@@ -101,9 +102,19 @@ final class Surveys {
                             + ": that history outlasted history.max-hold, or a disk was nearly full. It goes on from a full backup");
         }
         return Optional.ofNullable(gaps.get(schedule.id()))
-                .filter(gap -> gap.from() >= schedule.createdAt() && term.time() - gap.to() < GAP_NAMED_FOR.toNanos())
+                .filter(gap -> term.time() - gap.to() < GAP_NAMED_FOR.toNanos() && wasScheduledAt(gap.from(), schedule))
                 .map(gap -> schedule + " has a gap: no moment between " + Timestamps.toInstant(gap.from()) + " and "
                         + Timestamps.toInstant(gap.to()) + " can be restored");
+    }
+
+    /** Whether this schedule, or one that it replaces, had begun by then. Backups by hand may have gaps between them. */
+    private boolean wasScheduledAt(long time, Schedule schedule) {
+        return time >= schedule.createdAt()
+                || coordinator.all().stream()
+                        .anyMatch(job -> job.kind().isBackup()
+                                && job.order().schedule() != Order.BY_OPERATOR
+                                && job.startedAt() <= time
+                                && job.order().collection().isSameCollection(schedule.location()));
     }
 
     /** What is wrong with the newest manifest that is known to be bad. */

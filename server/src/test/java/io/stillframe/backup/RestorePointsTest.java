@@ -1,0 +1,128 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.URI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.MemoryDestination.Operation;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.sim.SimDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A schedule lets go of history only once that is saved, and of old backups only as it adds new ones. */
+class RestorePointsTest extends ClusterFixture {
+    private static final String NEVER = "0 0 29 2 *";
+    private static final String SELDOM = "0 */2 * * * *";
+
+    @BeforeEach
+    void load() {
+        cluster.set("history.retention", "10s");
+        cluster.load(10, 100);
+    }
+
+    @Test
+    void aScheduleThatIsDroppedAndCreatedAgainLeavesNoGap() {
+        holdOldHistory();
+
+        cluster.call(new ScheduleCalls.DropSchedule(1));
+        pass(5);
+        createSchedule();
+
+        assertNoGapAfterTheNextRun();
+        assertThat(cluster.status().protections())
+                .noneMatch(hold -> hold.owner().contains("schedule 1"));
+    }
+
+    @Test
+    void aGapBetweenTwoSchedulesIsNamed() {
+        holdOldHistory();
+
+        cluster.call(new ScheduleCalls.DropSchedule(1));
+        pass(15);
+        assertThat(cluster.status().protections()).isEmpty();
+        createSchedule();
+        pass(120);
+
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("has a gap"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void historyIsSavedBeforeItGoesForNearlyFullDisks(int disks) {
+        holdOldHistory();
+        long filledAt = cluster.await(cluster.client::now);
+
+        cluster.nodes.subList(0, disks).forEach(node -> node.disk.use = SimDisk.NEARLY_FULL);
+        pass(30);
+
+        assertThat(cluster.status().gcThreshold()).isGreaterThan(filledAt);
+        assertNoGapAfterTheNextRun();
+    }
+
+    @Test
+    void historyThatCannotBeSavedStillGoesAndTheGapIsNamed() {
+        holdOldHistory();
+        beginOutage();
+
+        cluster.nodes.forEach(node -> node.disk.use = SimDisk.NEARLY_FULL);
+        pass(70);
+
+        assertThat(cluster.status().protections()).isEmpty();
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("leaves a gap"));
+    }
+
+    @Test
+    void historyIsSavedBeforeMaxHoldEnds() {
+        cluster.set("history.max-hold", "50s");
+        holdOldHistory();
+
+        assertNoGapAfterTheNextRun();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewCoordinatorPrunesNothingOfAScheduleThatIsPausedOrGetsNowhere(boolean paused) {
+        cluster.call(new CreateSchedule(
+                1, URI, null, "*/5 * * * * *", null, Duration.ofSeconds(40).toNanos()));
+        pass(30);
+        if (paused) {
+            cluster.call(new ScheduleCalls.PauseSchedule(1));
+        } else {
+            destination.beforeEachCall((operation, name) -> {
+                if (operation == Operation.PUT && name.endsWith(".data")) {
+                    throw MemoryDestination.outage();
+                }
+            });
+        }
+        pass(60);
+        List<BackupSummary> before = archive.list();
+
+        cluster.coordinator().cutPower();
+        pass(40);
+
+        assertThat(archive.list()).hasSizeGreaterThan(4).isEqualTo(before);
+    }
+
+    private void holdOldHistory() {
+        createSchedule();
+        pass(150);
+        assertThat(archive.list()).hasSize(1);
+    }
+
+    private void createSchedule() {
+        cluster.call(new CreateSchedule(cluster.newRequestId(), URI, null, NEVER, SELDOM, 0));
+    }
+
+    private void assertNoGapAfterTheNextRun() {
+        long now = cluster.await(cluster.client::now);
+        pass(125);
+        assertThat(archive.contents().restorable()).singleElement().matches(period -> period.to() > now);
+    }
+}
