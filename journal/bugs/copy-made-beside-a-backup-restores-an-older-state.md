@@ -12,4 +12,4 @@
 
 **Test.** `CollectionRepairTest.theNewestStateIsFoundBeyondTheEndOfTheLog`.
 
-**Cost.** One listing of two days of manifests for each such choice. `LargeCollectionTest` allows that one call more.
+**Cost.** One listing of two days of manifests for each such choice. `LargeCollectionTest` allows that one call more, and `StandbyTest` allows it at the promotion.

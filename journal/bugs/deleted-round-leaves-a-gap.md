@@ -1,10 +1,18 @@
-# A round that an operator deleted leaves a gap
+# A round that an operator deleted left a gap
 
-**Open.** Found by seed 11 of the `collection` scenario.
+**Found by** seed 11 of the `collection` scenario, and traced by a tester of time and schedules, on real processes.
 
-**How it shows.** The store is away, the operator asks for a change of key, and then deletes a round of 5.5 s. The schedule goes on from that round's end, so
-those seconds cannot be restored. `backup list` shows the gap.
+**How it showed.** While a collection's first encrypted full ran, the operator deleted the newest plain round. The schedule noticed, and held
+that round's history again. Yet its 3 s could never be restored.
 
-**Cause.** Not traced. Either the deletion should have been refused, or the schedule should have saved those seconds again.
+**Cause.** A job with history moved the hold to its own end, even if its window began later than the hold. The history was collected before
+the next survey of the collection.
 
-**Not a fix.** The seed passes without 671caa64, but that probably only shifts its timing. So the commit stays, and the seed is now a test of its own that is expected to fail.
+**Fix.** A job moves the hold only if its window joins on to it. Otherwise the survey finds what is left, and another backup saves it.
+
+**A mixed cluster.** The metadata leader decides, and the rows are unchanged.
+
+**Test.** `KeyChangeTest.theMomentsOfABackupThatIsDeletedDuringTheFirstEncryptedFullAreSavedAgain`. It shows the bug only if the store is away just after
+the full. Seed 11 is back in CI, but proves little: other changes had already shifted its timing.
+
+**Cost.** None.

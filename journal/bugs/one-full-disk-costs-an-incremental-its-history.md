@@ -19,4 +19,4 @@ run again, and the cluster serves without one node.
 The fault test passed with eight kinds of disk fault before the fix (207,311 requests), and with a full disk, truncations and a power cut after it (105,934).
 Both had six cores to themselves, so neither shows that the fix was needed.
 
-**Left.** History that no running job holds still goes at once: that of a schedule between two runs, or of a finished backup.
+**Left.** The history of a finished backup still goes at once. So did [that of a schedule between two runs](full-disk-ends-a-schedules-hold.md).

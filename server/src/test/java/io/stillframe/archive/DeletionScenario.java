@@ -7,7 +7,9 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.sim.Simulator;
 import java.util.BitSet;
@@ -43,7 +45,7 @@ public final class DeletionScenario {
 
     public void run() {
         archive.ownership().claim(CLUSTER, false, random);
-        history.backUp(archive, History.full(now));
+        history.backUp(archive, full(Kind.FULL, 0));
         for (int step = 0; step < STEPS; step++) {
             List<BackupSummary> listed = archive.list();
             switch (listed.isEmpty() ? -1 : random.nextInt(14)) {
@@ -65,12 +67,18 @@ public final class DeletionScenario {
         history.backUp(
                 archive,
                 switch (random.nextInt(12)) {
-                    case 0 -> History.full(now);
-                    case 1 -> History.withHistory(earlier, now);
+                    case 0 -> full(Kind.FULL, 0);
+                    case 1 -> full(Kind.FULL_WITH_HISTORY, earlier);
                     case 2, 3, 4 -> History.incremental(earlier, now);
                     case 5, 6, 7 -> History.incremental(last, now);
                     default -> new BackupSpec(round, CLUSTER, Kind.INCREMENTAL, last, now, List.of());
                 });
+    }
+
+    /** Without ranges, a full counts as one that may lack keys, and is not merged. */
+    private BackupSpec full(Kind kind, long from) {
+        return new BackupSpec(
+                "full-" + now, CLUSTER, kind, from, now, List.of(), Configuration.NONE.withRanges(RangeStarts.NONE));
     }
 
     private void merge() {
@@ -79,6 +87,7 @@ public final class DeletionScenario {
             if (merge != null) {
                 new MergeRun(archive.merges(), merge, () -> 0)
                         .run(MergeRun.Part.WHOLE, Runnable::run, 0, random, _ -> {});
+                simulator.count("merges");
                 // The merged fulls between these two are then the only sound ones.
                 if (simulator.chance(0.2)) {
                     damage(merge.id());

@@ -1,5 +1,6 @@
 package io.stillframe.sim;
 
+import io.stillframe.archive.DeletionScenario;
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.node.AddressScenario;
 import io.stillframe.node.CommandScenario;
@@ -65,6 +66,8 @@ public enum Scenario {
     REPLAY,
     /** Whole nodes that are paused or killed just as an operator's command is on its way. */
     COMMANDS,
+    /** One collection with damaged data, under every kind of deletion. */
+    DELETION,
     /** Two clusters that share one collection, under random commands. */
     COLLECTION;
 
@@ -100,6 +103,7 @@ public enum Scenario {
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
+            case DELETION -> new DeletionScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
             case OUTAGE -> new OutageScenario(simulator).run();
             case TIME -> new TimeScenario(simulator).run();

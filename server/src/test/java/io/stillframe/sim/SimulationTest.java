@@ -2,7 +2,6 @@ package io.stillframe.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,7 +13,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A quick, fixed set of seeds. {@code bench/simulate} runs many. */
 class SimulationTest {
-    private static final long SEED_WITH_A_GAP = 11;
 
     @ParameterizedTest
     @EnumSource
@@ -112,8 +110,7 @@ class SimulationTest {
 
     @Test
     void aSharedCollectionRestoresEveryListedMomentAndLosesNone() {
-        LongStream seeds = LongStream.rangeClosed(1, 20).filter(seed -> seed != SEED_WITH_A_GAP);
-        assertThat(eventsOf(Scenario.COLLECTION, seeds))
+        assertThat(eventsOf(Scenario.COLLECTION, 20))
                 .contains(
                         "moments restored",
                         "take-overs",
@@ -125,8 +122,16 @@ class SimulationTest {
     }
 
     @Test
-    void aScheduleLeavesNoGapWhereARoundWasDeleted() {
-        KnownIssue.expectedToFail(" is within ", () -> Scenario.COLLECTION.run(SEED_WITH_A_GAP));
+    void noDeletionTakesTheLastSoundChainOfAKeptMoment() {
+        assertThat(eventsOf(Scenario.DELETION, 200))
+                .contains(
+                        "merges",
+                        "prunes: done",
+                        "prunes: refused for damage",
+                        "folds: done",
+                        "folds: refused for damage",
+                        "deletions: done",
+                        "deletions: refused for damage");
     }
 
     /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */

@@ -1,0 +1,20 @@
+# A nearly full disk ended a schedule's hold before its history was saved
+
+**Found by** the fault test, and left as an assumption in the manual.
+
+**How it showed.** Between two runs, one nearly full disk let all history go that was older than the retention. That period could never be
+restored. Runs that were further apart than `history.max-hold` had the same effect.
+
+**Cause.** The hold followed the disks and the clock, and nothing started a backup.
+
+**Fix.** Before it lets go, a schedule runs one extra incremental, which takes the hold over. That has the usual ten minutes beside one full
+disk. Beside several, or in a cluster too small to spare a node, it has 30 s, while every disk still takes writes.
+
+**A mixed cluster.** The metadata leader decides, and the rows are unchanged.
+
+**Test.** `RestorePointsTest`, in the simulator only.
+
+**Cost.** A nearly full disk gets its space back later by that incremental. While it stays so, there is one incremental for each retention.
+
+**Left.** If the store stays away, history grows without bound on finite disks, so either it or serving must go. It goes, and `status` names
+the gap. A paused schedule makes no extra run.
