@@ -2,11 +2,12 @@
 
 ## The problem
 
-Up to 0.7.0 a leaseholder answered a question for "now" at once, with whatever its clock had. That failed in three ways.
+Up to 0.7.0 a leaseholder answered a question for "now" at once, with whatever its clock had. That failed in four ways.
 
 | The clock showed | So that | Bugs |
 |---|---|---|
 | A guess, which omits an outage | "Now" was long ago | [Ages](bugs/age-counts-from-before-an-outage-and-rolls-back-too-far.md), [scans](bugs/scan-shows-keys-that-expired-in-an-outage.md), [watches](bugs/fresh-watch-fails-after-an-outage.md) |
+| A time of a node that was cut off | A feed ran on past a repair | [Feeds](bugs/feed-on-cut-off-nodes-skips-writes-after-a-repair.md) |
 | Its upper bound | Other nodes still stamped writes below it | [`SF.NOW`](bugs/now-runs-ahead-on-a-slow-link.md), [feeds](bugs/feed-shows-a-write-before-its-time.md) |
 | A time that no disk had | A start with slow wall clocks went through it again | [Payments](bugs/payment-lands-after-now-has-passed-its-deadline.md), [feeds](bugs/feed-skips-writes-after-a-power-cut-with-slow-clocks.md) |
 
@@ -56,7 +57,7 @@ No message or entry is new. Leaseholders of 0.7.0 answer as before. The 20 s cov
 
 ## Do the tests notice?
 
-With the fix taken out, 12 of the 13 cases of `TimeAfterOutageTest` fail; the other shows that gets need no time. So do 27 of the first 30 seeds of the `time` scenario.
+With the fix taken out, 14 of the 15 cases of `TimeAfterOutageTest` fail; the other shows that gets need no time. So do 27 of the first 30 seeds of the `time` scenario.
 
 That scenario first wrote through a client from before the cut, and got `UNKNOWN` in seeds 78 and 90. The write had gone into a dead connection, and by
 our reading the client rightly did not repeat it by a clock that was now behind. It now takes a new client.

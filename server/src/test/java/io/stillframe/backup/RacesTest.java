@@ -5,10 +5,13 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.History;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Kind;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -57,11 +60,12 @@ class RacesTest extends ClusterFixture {
     @Test
     void anIncrementalWaitsForTimeToPassAParentThatIsAheadOfTheClock() {
         cluster.load(10, 10);
+        JobInfo full = cluster.completed(cluster.startFull());
+        // A leaseholder of release 0.7.0 gives a time that has yet to pass.
         long ahead = cluster.await(cluster.client::now) + Duration.ofSeconds(1).toNanos();
-        cluster.nodes.forEach(node -> node.ranges().timelines().clock().stampAbove(ahead));
-        // A seal logs an entry and, unlike a write, does not wait for its stamp to pass.
-        cluster.completed(cluster.startFull());
-        JobInfo parent = cluster.completed(cluster.startFull());
+        String owner = archive.list().getFirst().clusterId();
+        BackupSpec parent = new BackupSpec("ahead", owner, Kind.INCREMENTAL, full.asOf(), ahead, List.of());
+        History.backUpExactly(archive, parent, List.of());
         assertThat(parent.asOf()).isGreaterThan(cluster.coordinator().ranges().now());
 
         JobInfo incremental = cluster.completed(cluster.startIncremental());

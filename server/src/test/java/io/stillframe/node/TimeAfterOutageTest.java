@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.client.AsyncClient;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ChangePage;
@@ -19,8 +20,10 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.Ranges;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -172,6 +175,36 @@ class TimeAfterOutageTest {
 
         assertThat(cluster.put("k", "effect"))
                 .isGreaterThan(page.versions().getFirst().timestamp());
+    }
+
+    @Test
+    void aWideFeedStopsOnNodesThatAreCutOff() {
+        TestCluster five = TestCluster.of(5);
+        five.set("placement.balance", "off");
+        // With all ranges, the two would begin a timeline of their own.
+        five.call(new Admin.SplitRanges(List.of(KEY)));
+        TestNode far = five.place(KEY, List.of(4, 5));
+        five.fill(10);
+        Span span = new Span(KEY, YONDER);
+        AsyncClient consumer = five.newClient(far);
+        long from = five.put("k", "old");
+        five.result(consumer.changes(span, from, 10, Duration.ZERO));
+        for (int near : List.of(1, 2, 3)) {
+            for (TestNode beyond : List.of(five.withId(4), far)) {
+                five.simulator.network().block(five.withId(near).machine, beyond.machine);
+                five.simulator.network().block(beyond.machine, five.withId(near).machine);
+            }
+        }
+
+        Ranges ranges = Objects.requireNonNull(far.node.ranges());
+        five.simulator.await(
+                "the cut-off", Duration.ofMinutes(10), ranges.timelines().clock()::isCutOff);
+        assertThat(ranges.leaseTime().spans()).anyMatch(led -> led.contains(span));
+
+        assertThatThrownBy(() -> five.result(consumer.changes(span, from, 10, Duration.ZERO)))
+                .isInstanceOfSatisfying(
+                        StillframeException.class,
+                        refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     }
 
     @Test
