@@ -82,15 +82,14 @@ public final class DeletionScenario {
     }
 
     private void merge() {
+        List<String> known = archive.list().stream().map(BackupSummary::id).toList();
         try {
-            Merge merge = archive.merges().begin(now, 1, 0, random, _ -> 1).merge();
-            if (merge != null) {
-                new MergeRun(archive.merges(), merge, () -> 0)
-                        .run(MergeRun.Part.WHOLE, Runnable::run, 0, random, _ -> {});
+            String id = History.merge(archive, now, random);
+            if (!known.contains(id)) {
                 simulator.count("merges");
                 // The merged fulls between these two are then the only sound ones.
                 if (simulator.chance(0.2)) {
-                    damage(merge.id());
+                    damage(id);
                     damage(archive.list().getFirst().id());
                 }
             }

@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Every version that a cluster ever held: the model that backups are written from and compared with. */
@@ -135,6 +136,16 @@ public final class History {
     public static List<String> prune(Archive archive, Retention retention) {
         return archive.deletions()
                 .readingBackHere(Runnable::run, evidence -> archive.deletions().prune(retention, evidence));
+    }
+
+    /** Gives the id of the full of that moment, or of the newest. */
+    public static String merge(Archive archive, @Nullable Long asOf, RandomGenerator random) {
+        Merges.Start start = archive.merges().begin(asOf, 1, 0, random, _ -> 1);
+        if (start.merge() != null) {
+            new MergeRun(archive.merges(), start.merge(), () -> 0)
+                    .run(MergeRun.Part.WHOLE, Runnable::run, 0, random, _ -> {});
+        }
+        return start.id();
     }
 
     static List<String> fold(Archive archive, long endedBy) {

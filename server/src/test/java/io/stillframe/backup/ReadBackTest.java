@@ -2,6 +2,7 @@ package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.History;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
@@ -48,6 +49,23 @@ class ReadBackTest extends ClusterFixture {
         pass(70);
         assertThat(isListed(older)).isFalse();
         assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void aSpareMergeGoesHoweverLongTheChainThatRunsPastIt() {
+        for (int i = 0; i < 135; i++) {
+            cluster.completed(cluster.startIncremental());
+        }
+        String spare = History.merge(archive, null, simulator.random());
+        cluster.completed(cluster.startIncremental());
+        History.merge(archive, null, simulator.random());
+        pass(1_000);
+
+        startReading("unlimited");
+        pass(100);
+
+        assertThat(archive.list()).noneMatch(backup -> backup.id().equals(spare));
+        assertThat(isListed(base)).isTrue();
     }
 
     @Test
