@@ -1,5 +1,6 @@
 package io.stillframe.range.apply;
 
+import io.stillframe.flow.MemoryBudget;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftLog;
 import io.stillframe.raft.RaftMessage;
@@ -30,6 +31,7 @@ public final class LogRoom {
     private static final long GRACE_BYTES = 1 << 20;
 
     private final Wal wal;
+    private final MemoryBudget held;
     private volatile long spareBytes;
     private volatile boolean full;
 
@@ -57,8 +59,9 @@ public final class LogRoom {
         }
     }
 
-    public LogRoom(Wal wal, long spareBytes) {
+    public LogRoom(Wal wal, long spareBytes, MemoryBudget held) {
         this.wal = wal;
+        this.held = held;
         this.spareBytes = spareBytes;
     }
 
@@ -71,12 +74,13 @@ public final class LogRoom {
         graceBytes = isFull ? graceBytes : GRACE_BYTES;
     }
 
-    /** Any thread. Whether a leader may log the write now. Its own size does not count, so a large one cannot starve. */
+    /** Any thread. Whether a leader may log the write now. Its own size is not added to the others', so a large one cannot starve. */
     public boolean admits(WriteCost cost) {
         if (!cost.addsValues() || (cost.rewrittenBytes() == 0 && spareBytes >= AMPLE_BYTES)) {
             return true;
         }
-        return promisedBytes.get() + written().bytes() - measured.bytes() < unflushedBytesMax();
+        return cost.rewrittenBytes() <= Math.max(0, spareForRewrites())
+                && promisedBytes.get() + written().bytes() - measured.bytes() < unflushedBytesMax();
     }
 
     /** Any thread. Keeps room for a write that is being logged, until it is {@linkplain #release released}. */
@@ -109,7 +113,12 @@ public final class LogRoom {
     /** One at a time may also take the compactions' half. */
     private boolean fits(long bytes) {
         long unmeasured = rewrittenBytes.get() - measured.rewrittenBytes();
-        return unmeasured + bytes <= (unmeasured == 0 ? spareBytes : spareBytes / 2);
+        return unmeasured + bytes <= spareForRewrites() / (unmeasured == 0 ? 1 : 2);
+    }
+
+    /** What transactions hold has yet to be written as versions, and may be saved with its range first. Neither can wait. */
+    private long spareForRewrites() {
+        return spareBytes - 2 * held.heldBytes();
     }
 
     Mark written() {

@@ -2,6 +2,7 @@ package io.stillframe.range.host;
 
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.apply.LogRoom;
 import io.stillframe.range.clock.ClusterClock;
@@ -63,6 +64,6 @@ final class NodeParts {
             // Nothing is lost, but the disk is suspect, so the node is rebuilt in its turn.
             damage.noted(new DamagedStoreException("in its log, " + inTheLog, null));
         }
-        room = new LogRoom(wal, config.spareBytes());
+        room = new LogRoom(wal, config.spareBytes(), environment.memory().budget(NodeMemory.Share.TRANSACTIONS));
     }
 }
