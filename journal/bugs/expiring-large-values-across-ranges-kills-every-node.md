@@ -22,4 +22,4 @@ over 2 ranges or 66. Of 32 transactions, 18 to 31 committed, and the rest got `O
 
 **Cost.** Such a prepare reads its keys before it is replicated. Leaders do not know of each other's prepares, so a node can hold a budget's worth for each.
 
-**Open.** A transaction that alone exceeds the budget is told to retry, and never commits.
+**Left open, and [fixed later](large-transaction-is-told-to-retry-for-ever.md).** A transaction that alone exceeded the budget was told to retry, and never committed.
