@@ -1,8 +1,8 @@
 package io.stillframe.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.stillframe.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A quick, fixed set of seeds. {@code bench/simulate --scenario repair} runs many. */
@@ -20,9 +20,9 @@ class RepairSimulationTest {
                         "nodes that heard of their removal");
     }
 
-    /** The seed loses a voter of a new range just after its founding, while another still holds the dead range. */
+    /** {@code FurtherLossInRepairTest} sets this seed's race up on purpose. */
     @Test
     void aRepairEndsAfterAFurtherLoss() {
-        KnownIssue.expectedToFail("waitingFor=the ranges to be copied and to serve", () -> Scenario.REPAIR.run(121241));
+        assertThatCode(() -> Scenario.REPAIR.run(121241)).doesNotThrowAnyException();
     }
 }

@@ -112,6 +112,18 @@ final class Diagnosis {
         return joined;
     }
 
+    /** Whether a range that an earlier repair founded has no leaseholder, while a dead replica still claims its keys. */
+    boolean hasObstructedHeir() {
+        List<Remnant> all = ofKeys();
+        return all.stream()
+                .filter(remnant -> !lives(remnant))
+                .map(Remnant::range)
+                .anyMatch(dead -> all.stream()
+                        .map(Remnant::range)
+                        .anyMatch(heir -> heir.generation() - dead.generation() >= RepairPlanner.GENERATION_LEAP
+                                && heir.span().overlaps(dead.span())));
+    }
+
     /** The replicas of keys without a leaseholder, newest first. */
     List<Remnant> ofKeys() {
         return byRange.values().stream()

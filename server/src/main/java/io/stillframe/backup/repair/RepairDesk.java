@@ -101,7 +101,7 @@ public final class RepairDesk {
     }
 
     private CompletableFuture<RepairReport> advance(RepairRanges request, Loss loss, Diagnosis diagnosis) {
-        boolean needed = diagnosis.hasLostMetadata() || !diagnosis.dead().isEmpty();
+        boolean needed = diagnosis.hasLostMetadata() || !diagnosis.dead().isEmpty() || diagnosis.hasObstructedHeir();
         if (needed && !request.destroyed()) {
             requireThatWaitingHelps(loss, diagnosis);
         }
