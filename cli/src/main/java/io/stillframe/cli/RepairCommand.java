@@ -149,6 +149,7 @@ final class RepairCommand extends ClusterAction {
             lines.add(table.toString());
         }
         lines.addAll(restores(report.restores()));
+        lines.addAll(report.notes());
         return String.join("\n", lines);
     }
 

@@ -213,6 +213,84 @@ class CompletedRestoreInRepairTest {
         assertThat(archive.liveKeys(archive.chain(null), Span.ALL)).toIterable().hasSize(KEYS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRollbackThatWasCancelledBeforeItsFenceDoesNotRun(boolean rangeIsLostToo) {
+        form();
+        cluster.load(KEYS / 2, 10);
+        List<Version> newer = cluster.contents();
+        JobInfo rollback = startRollbackThatNode1SeesPreparing();
+        cluster.ended(cluster.call(new JobCalls.CancelJob(rollback.job())));
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+        Integer[] lost = rangeIsLostToo ? new Integer[] {2, 3, 5, 6} : new Integer[] {2, 3};
+        Stream.of(lost).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        repair(lost);
+
+        assertThat(cluster.ended(rollback).state()).isEqualTo(JobState.UNKNOWN);
+        assertThat(cluster.contents()).isEqualTo(newer);
+    }
+
+    @Test
+    void aRollbackWhoseFenceNoSurvivorSawDoesNotRunAgain() {
+        form();
+        JobInfo rollback = startRollbackThatNode1SeesPreparing();
+        node(4).cutPower();
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+        cluster.completed(rollback);
+        cluster.load(KEYS / 2, 10);
+        List<Version> newer = cluster.contents();
+        cluster.completed(cluster.startFull());
+
+        repairFromBackupsOnNodes1And4();
+
+        assertThat(cluster.ended(rollback).state()).isEqualTo(JobState.UNKNOWN);
+        assertThat(cluster.contents()).isEqualTo(newer);
+    }
+
+    @Test
+    void itNamesOneThatOnlyAnotherRangeSawEnd() {
+        form();
+        cluster.splitEvery(KEYS, KEYS / 2);
+        cluster.until(
+                () -> {
+                    Stream.of(5, 6, 1).forEach(id -> cluster.call(new Admin.MoveLease(key(KEYS - 1), id)));
+                    return new Admin.ListRanges(key(KEYS - 1));
+                },
+                list -> list.ranges().getFirst().replicas().equals(List.of(1, 5, 6)));
+        pass(5);
+        node(1).cutPower();
+        JobInfo restore = cluster.completed(cluster.startReplace(full, "key/"));
+        pass(2);
+        Stream.of(2, 3, 5, 6).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        RepairReport report = repair(2, 3, 5, 6);
+
+        assertThat(cluster.contents()).hasSize(KEYS / 2);
+        assertThat(report.restores()).containsExactly(new CutRestore(restore.job(), key(KEYS / 2), Key.EMPTY));
+    }
+
+    /** The destination stays down. */
+    private JobInfo startRollbackThatNode1SeesPreparing() {
+        destination.beforeEachCall((_, _) -> {
+            throw MemoryDestination.outage();
+        });
+        JobInfo rollback = cluster.startReplace(full, "key/");
+        pass(2);
+        node(1).cutPower();
+        return rollback;
+    }
+
+    private void repairFromBackupsOnNodes1And4() {
+        List<Integer> lost = List.of(2, 3, 5, 6);
+        lost.forEach(id -> node(id).cutPower());
+        Stream.of(1, 4).forEach(id -> node(id).start());
+        RepairRanges request = new RepairRanges(lost, TestCluster.URI, null, false, false, true, false);
+        cluster.until(() -> request, report -> report.waitingFor() == null);
+    }
+
     /** The keys are backed up and then deleted. They are on nodes 4 to 6, and the last of those leads. */
     private void form() {
         cluster = new TestCluster(simulator, "a", 6, destination);

@@ -4,6 +4,7 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;
@@ -37,6 +38,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulator's {@code repair} scenario has the races. These are the operator's choices, and what they lead to. */
 class RepairTest {
@@ -335,6 +338,67 @@ class RepairTest {
         assertThat(cluster.contents()).isEqualTo(before);
         awaitRound();
         assertThat(saved()).isEqualTo(before);
+    }
+
+    /** If the election outlasts the repair's patience, the report names the range's keys instead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTransactionIsNamedWhoseHealthyRangeHasNoLeaderAtFirst(boolean outlastsPatience) {
+        form(7);
+        place(key(100), 3, 4, 5);
+        cluster.call(new Admin.MoveLease(key(100), 4));
+        cluster.call(new Admin.MoveLease(key(0), 7));
+        Write write = new Write(
+                        List.of(), List.of(Step.put(key(0), new byte[1]), Step.put(key(100), new byte[1])), false)
+                .withAnchor(key(0));
+        long earlier = cluster.await(() -> cluster.client.write(write)).timestamp();
+        pass(2);
+        List<SimMachine> healthy = Stream.of(3, 4, 5).map(this::machine).toList();
+        healthy.forEach(machine -> simulator.network().setExtraDelay(machine, machine(7), 100_000_000));
+        simulator.after(
+                50_000_000, () -> healthy.forEach(machine -> simulator.network().block(machine(7), machine)));
+        assertThat(cluster.await(() -> cluster.client.write(write)).applied()).isTrue();
+        destroy(5, 6, 7);
+        simulator.network().block(machine(3), machine(4));
+        simulator.network().block(machine(4), machine(3));
+        simulator.after(Duration.ofSeconds(outlastsPatience ? 120 : 30).toNanos(), simulator.network()::heal);
+
+        RepairReport report = repair(new RepairRanges(lost, null, null, false, true, true, false));
+
+        pass(30);
+        assertThat(cluster.await(() -> cluster.client.get(key(100))).timestamp())
+                .isEqualTo(earlier);
+        if (outlastsPatience) {
+            assertThat(report.notes())
+                    .anyMatch(note -> note.contains(key(100).toString()) && note.contains("not listed"));
+        } else {
+            assertThat(report.transactions())
+                    .singleElement()
+                    .matches(cut -> cut.keys().contains(key(100)));
+        }
+    }
+
+    @Test
+    void theWindowHoldsEveryLostWriteAlthoughTheSurvivorsWallClockIsSlow() {
+        form(3);
+        SimMachine survivor = machine(3);
+        node(3).cutPower();
+        survivor.setWallError(Duration.ofMinutes(-5));
+        pass(120);
+        cluster.write(List.of(key(0)), 33);
+        long stamp = cluster.await(() -> cluster.client.get(key(0))).timestamp();
+        destroy(1, 2);
+        node(3).start();
+
+        long lostUntil = spanOfFirstKey(repair(usual())).lostUntil();
+
+        KnownIssue.expectedToFail(
+                "the end of the window",
+                () -> assertThat(lostUntil).as("the end of the window").isGreaterThanOrEqualTo(stamp));
+    }
+
+    private SimMachine machine(int id) {
+        return node(id).process().machine();
     }
 
     /** With seven nodes, the first key is on the last three. */

@@ -50,6 +50,11 @@ public final class RefoundedJobs {
                 forgotten.addAll(own);
             }
         });
+        rows.entrySet().stream()
+                .filter(row -> row.getKey().startsWith(JobStore.JOBS + "/"))
+                .map(row -> Json.fromBytes(row.getValue(), Job.class))
+                .filter(job -> hasYetToLoad(job) && !byJob.containsKey(job.id()))
+                .forEach(this::withdraw);
         List<FenceSeen> gates = fences.stream()
                 .filter(fence -> fence.token() == FenceToken.GATE)
                 .toList();
@@ -69,6 +74,20 @@ public final class RefoundedJobs {
     /** The fences that no job will lift, and of whose periods no backup would be told. */
     public List<FenceSeen> forgotten() {
         return forgotten;
+    }
+
+    private static boolean hasYetToLoad(Job job) {
+        return job.kind().loadsKeys()
+                && job.order().mode() != RestoreMode.DRY_RUN
+                && (job.phase() == Phase.PREPARING || job.phase() == Phase.FENCING);
+    }
+
+    /**
+     * It may have been cancelled, or have completed in ranges that are lost, so it must not run. Its plan goes, since no
+     * backup may be told of a period that nothing shows.
+     */
+    private void withdraw(Job job) {
+        put(rowOf(job.id()), lostTrackOf(job.with(Plan.Pending.NEW), now));
     }
 
     /** A fence is lifted only once its job's end is fixed, with that time, and with a token that tells how it ended. */

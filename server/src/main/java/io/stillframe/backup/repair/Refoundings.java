@@ -102,8 +102,8 @@ final class Refoundings {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** The forgotten restores that no range has seen end. */
-    List<CutRestore> cutWith(List<Integer> lost) {
+    /** The forgotten restores that no range has seen end, or that completed inside the window of some of the new ranges. */
+    List<CutRestore> cutWith(List<Integer> lost, List<Rebuild> rebuilds) {
         List<CutRestore> cut = new ArrayList<>();
         forgottenWith(lost)
                 .collect(Collectors.groupingBy(
@@ -111,9 +111,26 @@ final class Refoundings {
                 .forEach((job, fences) -> {
                     if (fences.stream().allMatch(FenceSeen::stands)) {
                         unionOf(fences).forEach(span -> cut.add(new CutRestore(job, span.start(), span.end())));
+                    } else if (!isOnRecord(job)) {
+                        rebuilds.stream()
+                                .filter(row -> row.restores().stream().noneMatch(named -> named.job() == job))
+                                .filter(row ->
+                                        completedAfter(fences, row.outcome().exactThrough()))
+                                // Which keys it had in the lost ranges is unknown, so it may have had any.
+                                .flatMap(row -> row.spans().stream())
+                                .forEach(span -> cut.add(new CutRestore(job, span.start(), span.end())));
                     }
                 });
         return cut;
+    }
+
+    private boolean isOnRecord(long job) {
+        return schedules.jobs().coordinator().all().stream().anyMatch(known -> known.id() == job);
+    }
+
+    private static boolean completedAfter(List<FenceSeen> fences, long time) {
+        return fences.stream().noneMatch(fence -> fence.token() == FenceToken.GATE || FenceToken.undoes(fence.token()))
+                && fences.stream().anyMatch(fence -> fence.liftedAt() > time);
     }
 
     private static List<Span> unionOf(List<FenceSeen> fences) {

@@ -36,6 +36,7 @@ final class RepairLeader {
     private final SchedulesInRepair schedules;
     private final Refoundings refoundings;
     private final Rebuilds rebuilds;
+    private final Elections elections;
     private CompletableFuture<?> lastStep = CompletableFuture.allOf();
 
     /** The request whose sources the unfinished rows are known to have. */
@@ -46,6 +47,7 @@ final class RepairLeader {
         this.schedules = schedules;
         this.refoundings = new Refoundings(term, schedules);
         this.rebuilds = new Rebuilds(term, schedules, refoundings.latest());
+        this.elections = new Elections(term);
     }
 
     CompletableFuture<RepairReport> advance(AdvanceRepair call) {
@@ -84,6 +86,9 @@ final class RepairLeader {
                                         restless.get().node(),
                                         restless.get().range().id())));
             }
+            if (stopped && !request.dryRun() && elections.awaitsAny(diagnosis)) {
+                return completedFuture(report(request, "the ranges that keep a majority to elect their leaders"));
+            }
             RepairPlanner planner = new RepairPlanner(
                     diagnosis,
                     dead.stream()
@@ -118,7 +123,7 @@ final class RepairLeader {
                     request.lost(),
                     Rebuild.report(rows),
                     List.of(),
-                    Rebuild.restoresIn(rows, refoundings.cutWith(request.lost())),
+                    Rebuild.restoresIn(rows, refoundings.cutWith(request.lost(), rows)),
                     notes,
                     0,
                     "the repair to begin");
@@ -141,6 +146,7 @@ final class RepairLeader {
                 .thenApply(rows -> {
                     schedules.jobs().restartUndoingIn(dead);
                     rebuilds.save(rows);
+                    elections.onPlanned();
                     supplied = request;
                     return report(request, rebuilds.waitingFor());
                 })
@@ -223,8 +229,8 @@ final class RepairLeader {
                 request.lost(),
                 Rebuild.report(rows),
                 waitingFor == null ? CutTransactions.in(rows) : List.of(),
-                Rebuild.restoresIn(rows, refoundings.cutWith(request.lost())),
-                List.of(),
+                Rebuild.restoresIn(rows, refoundings.cutWith(request.lost(), rows)),
+                elections.notes(),
                 0,
                 waitingFor);
     }
