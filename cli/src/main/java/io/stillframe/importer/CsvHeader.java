@@ -3,9 +3,6 @@ package io.stillframe.importer;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvRecordHandler;
-import de.siegmar.fastcsv.reader.FieldModifier;
-import de.siegmar.fastcsv.reader.FieldModifiers;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Typed;
 import java.util.ArrayList;
@@ -14,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +30,6 @@ record CsvHeader(int linesAbove, int lines, char separator, List<String> names, 
     private static final int LINES_ABOVE_MAX = 20;
 
     private static final Pattern LINE_END = Pattern.compile("\r\n?|\n");
-
-    private static final FieldModifier ONLY_BARE_AFTER_A_SEPARATOR = new FieldModifier() {
-        @Override
-        public String modify(long line, int column, boolean quoted, String field) {
-            return quoted || column == 0 ? "" : field;
-        }
-    };
 
     /** Null if none of the first rows names both columns. */
     static @Nullable CsvHeader findIn(String start) {
@@ -89,31 +80,27 @@ record CsvHeader(int linesAbove, int lines, char separator, List<String> names, 
     }
 
     private static CsvHeader firstRowOf(String text, int linesAbove, char separator) {
-        List<String> fields = firstFields(CsvFormat.dialect(separator, true), text, FieldModifiers.NOP);
+        List<String> fields = firstFields(CsvFormat.dialect(separator, true), text);
         List<String> names =
                 new ArrayList<>(fields.stream().map(CsvHeader::nameOf).toList());
         while (!names.isEmpty() && names.getLast().isEmpty()) {
             names.removeLast();
         }
-        int lines =
-                1 + (int) LINE_END.matcher(String.join(",", fields)).results().count();
-        // Only a space outside quotes counts. This reading keeps one that stands before a quote.
-        boolean padded = firstFields(
-                        CsvFormat.dialect(separator, false).allowExtraCharsAfterClosingQuote(true),
-                        text,
-                        ONLY_BARE_AFTER_A_SEPARATOR)
-                .stream()
-                .anyMatch(field -> field.startsWith(" "));
+        int lines = 1 + count(LINE_END, fields.stream());
+        // Only a space after a true separator counts, and not one inside a heading.
+        Pattern spaced = Pattern.compile(separator + " ", Pattern.LITERAL);
+        boolean padded = count(spaced, text.lines().limit(lines)) > count(spaced, fields.stream());
         return new CsvHeader(linesAbove, lines, separator, names, fields.size(), padded);
     }
 
+    private static int count(Pattern pattern, Stream<String> texts) {
+        return (int) texts.flatMap(text -> pattern.matcher(text).results()).count();
+    }
+
     /** Empty if the text does not begin with a row, as a title need not. */
-    private static List<String> firstFields(CsvReader.CsvReaderBuilder dialect, String text, FieldModifier modifier) {
+    private static List<String> firstFields(CsvReader.CsvReaderBuilder dialect, String text) {
         try {
-            return dialect
-                    .skipEmptyLines(false)
-                    .build(CsvRecordHandler.of(it -> it.fieldModifier(modifier)), text)
-                    .stream()
+            return dialect.skipEmptyLines(false).ofCsvRecord(text).stream()
                     .findFirst()
                     .map(CsvRecord::getFields)
                     .orElse(List.of());

@@ -18,6 +18,16 @@ public final class Release {
 
     private Release() {}
 
+    /** Null for a number that this build does not know. */
+    public static @Nullable String versionOf(int release) {
+        return switch (release) {
+            case V0_6_0 -> "0.6.0";
+            case V0_7_0 -> "0.7.0";
+            case V0_7_1 -> "0.7.1";
+            default -> null;
+        };
+    }
+
     /** The version of this build, such as 0.7.0, or null if it does not run from its jar. */
     public static @Nullable String ownVersion() {
         return Release.class.getPackage().getImplementationVersion();

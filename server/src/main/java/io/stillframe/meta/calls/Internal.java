@@ -1,6 +1,7 @@
 package io.stillframe.meta.calls;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.Member;
@@ -155,7 +156,7 @@ public final class Internal {
         /** Version 0.6.0 gives only its release. */
         @Override
         public @Nullable String version() {
-            return version == null && release > 0 ? "0." + release + ".0" : version;
+            return version == null ? Release.versionOf(release) : version;
         }
     }
 

@@ -36,7 +36,7 @@ public record WriteCost(long heapBytes, long broughtBytes, long rewrittenBytes) 
         return of(command, _ -> STORED_BYTES_MAX);
     }
 
-    /** @param storedBytes gives the logical bytes of the newest version of a key that a step {@link #rewrites} */
+    /** The function gives the logical bytes of the newest version of a key that a step {@link #rewrites}. */
     public static WriteCost of(@Nullable LogCommand command, ToIntFunction<Key> storedBytes) {
         return switch (command) {
             case LogCommand.OfWrite writing -> ofWrite(writing, storedBytes);
