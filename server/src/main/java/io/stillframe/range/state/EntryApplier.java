@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +49,6 @@ final class EntryApplier {
     private final ReplyRoom replies;
     private final LongPredicate diskRoom;
     private final Function<Key, Version> latest = this::latest;
-    private final ToIntFunction<Key> storedBytes = key -> latest(key).logicalBytes();
     private final Consumer<Version> put = this::put;
     private final TransactionApplier transactions;
     private RunningHash effects;
@@ -106,7 +104,8 @@ final class EntryApplier {
     /** Returns 0, or the bytes for which there is no room. That decides only when the entry is applied, never what it does. */
     private long takeDiskRoom(@Nullable LogCommand command) {
         LargeWrite large = task.large();
-        WriteCost cost = large == null ? WriteCost.of(command, storedBytes) : large.cost;
+        WriteCost cost =
+                large == null ? WriteCost.of(command, key -> latest(key).logicalBytes()) : large.cost;
         long bytes = cost.rewrittenBytes();
         return bytes == 0 || diskRoom.test(bytes) ? 0 : bytes;
     }
