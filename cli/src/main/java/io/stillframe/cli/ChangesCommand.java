@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,8 +24,16 @@ final class ChangesCommand extends ClusterAction {
     /** How often an idle feed prints its resolved time. */
     private static final Duration IDLE_PERIOD = Duration.ofMillis(500);
 
-    @Option(names = "--from", required = true, paramLabel = "T", description = "Start after T: " + Moment.FORMS + ".")
+    @Option(names = "--from", paramLabel = "T", description = "Start after T: " + Moment.FORMS + ".")
+    @Nullable
     Moment from;
+
+    @Option(
+            names = "--cursor",
+            paramLabel = "C",
+            description = "Go on from the last cursor that an earlier run printed.")
+    @Nullable
+    String savedCursor;
 
     @Option(names = "--prefix", paramLabel = "P", description = "Only the keys that start with P.")
     Key prefix = Key.EMPTY;
@@ -36,12 +45,17 @@ final class ChangesCommand extends ClusterAction {
 
     @Override
     void run() throws IOException {
+        if ((from == null) == (savedCursor == null)) {
+            throw badUsage("give either --from or --cursor.");
+        }
         AsyncClient client = cluster().client();
         Span span = Span.ofPrefix(prefix);
         long start = timestampOf(from);
         long end = follow ? Long.MAX_VALUE : Futures.await(client.now(span));
         Duration wait = follow ? IDLE_PERIOD : Duration.ZERO;
-        Supplier<CompletableFuture<ChangePage>> first = () -> client.changes(span, start, PAGE_VERSIONS, Duration.ZERO);
+        Supplier<CompletableFuture<ChangePage>> first = () -> savedCursor == null
+                ? client.changes(span, start, PAGE_VERSIONS, Duration.ZERO)
+                : client.changes(span, savedCursor, PAGE_VERSIONS, Duration.ZERO);
         ChangePage page = await(first.get(), first);
         try (JsonGenerator out = Json.MAPPER.createGenerator(streamAnswer())) {
             out.setRootValueSeparator(null);
@@ -79,10 +93,11 @@ final class ChangesCommand extends ClusterAction {
             VersionJson.write(out, version);
             out.writeRaw('\n');
         }
-        if (page.resolved() > printedResolved) {
+        if (page.resolved() > printedResolved || !page.versions().isEmpty()) {
             printedResolved = page.resolved();
             out.writeStartObject();
             out.writeStringField("resolved", Long.toString(page.resolved()));
+            out.writeStringField("cursor", page.cursor());
             out.writeEndObject();
             out.writeRaw('\n');
         }

@@ -90,6 +90,19 @@ class CommandsTest {
                         line.get("ts").textValue() + "=" + line.get("value").textValue())
                 .containsExactly(put + "=MQ==", deleted + "=null");
         assertThat(lines.getLast().get("resolved").asLong()).isGreaterThanOrEqualTo(Long.parseLong(deleted));
+
+        String cursor = lines.getLast().get("cursor").textValue();
+        String later = cli.json("put", "feed/b", "2").get("ts").textValue();
+        assertThat(cli.run("changes", "--cursor", cursor, "--prefix", "feed/")
+                        .output()
+                        .lines()
+                        .map(Launcher::parse))
+                .filteredOn(line -> line.has("key"))
+                .map(line -> line.get("ts").textValue())
+                .containsExactly(later);
+        assertThat(cli.run("changes", "--cursor", cursor, "--from", from).status())
+                .isEqualTo(2);
+        assertThat(cli.run("changes").status()).isEqualTo(2);
     }
 
     @Test

@@ -12,11 +12,14 @@ import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -24,6 +27,8 @@ import java.util.stream.Gatherers;
 /** Finds one key's versions in all of a cluster's backups, also in those of earlier chains. */
 record KeyHistory(Inventory inventory, Manifests manifests, Keyring keys, DataFiles files) {
     private static final ReadAhead READ_AHEAD = new ReadAhead(256 << 10, false);
+    private static final BinaryOperator<Version> NEWER =
+            BinaryOperator.maxBy(Comparator.comparingLong(Version::timestamp));
 
     /** See {@link Archive#forEachVersion}. */
     void forEachVersion(Chain chain, Key key, Consumer<Version> action) {
@@ -60,6 +65,8 @@ record KeyHistory(Inventory inventory, Manifests manifests, Keyring keys, DataFi
     private void read(Chain all, Key key, Consumer<Version> action) {
         NavigableMap<Long, Long> restores = restoresOf(key, all.backups());
         Map<Long, Version> restored = new TreeMap<>();
+        // For each restore's first time, the newest version between the restore before and then.
+        NavigableMap<Long, Version> before = new TreeMap<>();
         Span span = new Span(key, key.next());
         all.backups().stream()
                 .gather(Gatherers.windowFixed(Parallel.UNFINISHED_MAX))
@@ -68,17 +75,30 @@ record KeyHistory(Inventory inventory, Manifests manifests, Keyring keys, DataFi
                             .map(backup -> new BackupReader(files, backup, span, READ_AHEAD, files.fetcher()))
                             .toList();
                     readers.forEach(reader -> reader.forEachRemaining(version -> {
+                        Long nextRestore = restores.higherKey(version.timestamp());
+                        if (nextRestore != null) {
+                            before.merge(nextRestore, version.outline(), NEWER);
+                        }
                         Map.Entry<Long, Long> restore = restores.floorEntry(version.timestamp());
                         if (restore == null || restore.getValue() < version.timestamp()) {
                             if (version.timestamp() <= all.asOf()) {
                                 action.accept(version);
                             }
                         } else if (restore.getValue() < all.asOf()) {
-                            restored.merge(restore.getKey(), version, (a, b) -> a.timestamp() > b.timestamp() ? a : b);
+                            restored.merge(restore.getKey(), version, NEWER);
                         }
                     }));
                 });
-        restored.values().forEach(action);
+        // A manifest does not say whether a restore was given up. One that finds and leaves the key absent changed
+        // nothing.
+        restored.forEach((first, last) -> {
+            long end = Objects.requireNonNull(restores.get(first));
+            Map.Entry<Long, Version> earlier = before.floorEntry(first);
+            if (last.seenAt(end).isLive()
+                    || (earlier != null && earlier.getValue().seenAt(end).isLive())) {
+                action.accept(last);
+            }
+        });
     }
 
     /** The first and last time of each. A backup notes a restore only up to its own time. */

@@ -44,6 +44,9 @@ public interface MetaLeader {
 
     Founding founding();
 
+    /** About when the cluster was formed. It is far in the past in its first seconds, or if a release before 0.7.1 formed it. */
+    long foundedAt();
+
     Settings settings();
 
     /** See {@link Settings#inheriting}. The values must be valid. */

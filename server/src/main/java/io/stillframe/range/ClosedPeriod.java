@@ -2,21 +2,52 @@ package io.stillframe.range;
 
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.util.function.LongPredicate;
 
 /**
- * The time for which a restore has closed a span to clients, or of which a repair may have lost versions.
+ * A break in a span's history: a time at which this cluster has no state of those keys, or may lack versions. See {@code
+ * journal/breaks-in-history.md}.
  *
  * @param until when the keys opened again; far in the future while they have not
- * @param undone whether the restore was given up, and so leaves the values as it found them
- * @param lost whether it is a repair's
  */
-public record ClosedPeriod(Span span, long since, long until, boolean undone, boolean lost) {
+public record ClosedPeriod(Span span, long since, long until, Cause cause) {
+    /** Of several that apply, the first explains most. */
+    public enum Cause {
+        /** A repair may have lost versions. */
+        LOSS,
+        /** The history starts at the period's end. Earlier timestamps may be another cluster's. */
+        BIRTH,
+        /** A restore or an import that a repair knows only from backups, which do not say whether it was given up. */
+        UNKNOWN_LOAD,
+        /** A restore or an import that is complete, or may yet be. */
+        LOAD,
+        /** One that was given up, and so leaves the values as it found them. */
+        UNDONE_LOAD
+    }
+
     public boolean contains(long timestamp) {
         return since <= timestamp && timestamp < until;
     }
 
+    /** Whether the history of some of the keys is not whole at some time from {@code first} to {@code last}, inclusive. */
+    public boolean breaks(Span keys, long first, long last) {
+        return Math.max(since, first) <= Math.min(until - 1, last) && span.overlaps(keys);
+    }
+
     /** Whether the version is one that a restore wrote and took back, or one that took it back. */
     public boolean hasUndone(Version version) {
-        return undone && since < version.timestamp() && version.timestamp() <= until && span.contains(version.key());
+        return cause == Cause.UNDONE_LOAD
+                && since < version.timestamp()
+                && version.timestamp() <= until
+                && span.contains(version.key());
+    }
+
+    /**
+     * Whether lists of versions leave this one out. They have an old value that was put back, since reads give that version.
+     *
+     * @param isReplacedBy whether the key has a later version at or before a time
+     */
+    public boolean hides(Version version, LongPredicate isReplacedBy) {
+        return hasUndone(version) && (!version.seenAt(until).isLive() || isReplacedBy.test(until));
     }
 }

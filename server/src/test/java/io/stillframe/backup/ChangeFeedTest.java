@@ -150,6 +150,59 @@ class ChangeFeedTest extends ClusterFixture {
     }
 
     @Test
+    void aFeedFromTheMiddleOfARestoreIsToldToScanOnceTheKeysOpen() {
+        backUpAndDeleteAPrefix(4000);
+        JobInfo restore = untilLoading(cluster.startReplace(NEWEST, "key/001"));
+        cluster.call(new JobCalls.PauseJob(restore.job()));
+        Consumer consumer = new Consumer(Span.ALL, 30);
+        Consumer ofOtherKeys = new Consumer(Span.ofPrefix(Key.of("key/002")), 30);
+        pass(1);
+        assertThat(consumer.catchUp().awaitsRestore())
+                .as("beside %s", cluster.show(restore))
+                .isTrue();
+        cluster.call(new JobCalls.ResumeJob(restore.job()));
+        cluster.hurry(restore);
+
+        assertRefused(ErrorCode.TOOOLD, "in the middle of loading", consumer::catchUp);
+        assertThat(ofOtherKeys.catchUp().awaitsRestore()).isFalse();
+    }
+
+    @Test
+    void resolvedNeverLiesInTheMiddleOfARestore() {
+        backUpAndDeleteAPrefix(4000);
+        Consumer consumer = new Consumer(Span.ALL, 30);
+        long before = consumer.catchUp().resolved();
+        JobInfo restore = untilLoading(cluster.startReplace(NEWEST, "key/001"));
+        assertThat(consumer.catchUp().awaitsRestore()).isTrue();
+        cluster.write(keys(200, 300), 10);
+        cluster.hurry(restore);
+        long after = cluster.await(cluster.client::now);
+
+        for (ChangePage page = consumer.next(); page.resolved() < after; page = consumer.next()) {
+            assertThat(page.resolved()).isEqualTo(before);
+        }
+        assertThat(consumer.given).hasSize(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void aFeedHasTheVersionsThatACancelledRollbackLeaves(int limit) {
+        backUpAndDeleteAPrefix(4000);
+        cluster.write(keys(101, 200), 10);
+        List<Version> before = liveVersions();
+        Consumer consumer = new Consumer(Span.ALL, limit);
+        JobInfo rollback = cluster.until(cluster.startReplace(NEWEST, "key/001"), shown -> shown.doneBytes() > 2000);
+        cluster.call(new JobCalls.CancelJob(rollback.job()));
+        cluster.ended(rollback);
+        consumer.catchUp();
+
+        List<Version> putBack = new ArrayList<>(liveVersions());
+        putBack.removeAll(before);
+        assertThat(putBack).isNotEmpty().allMatch(version -> version.value().length == 10);
+        assertThat(consumer.given).isEqualTo(putBack);
+    }
+
+    @Test
     void aFeedKeepsUpBesideABackupThatIsHeldBack() {
         cluster.load(2000, 1000);
         cluster.splitEvery(2000, 20);
@@ -183,8 +236,17 @@ class ChangeFeedTest extends ClusterFixture {
         KnownIssue.expectedToFail("starts at", () -> assertThat(failure).isNull());
     }
 
+    private List<Version> liveVersions() {
+        return cluster.await(() -> cluster.client.scan(Span.ofPrefix(Key.of("key/001")), 1000))
+                .rows();
+    }
+
     private void backUpAndDeleteAPrefix() {
-        cluster.load(300, 400);
+        backUpAndDeleteAPrefix(400);
+    }
+
+    private void backUpAndDeleteAPrefix(int valueBytes) {
+        cluster.load(300, valueBytes);
         cluster.completed(cluster.startFull());
         cluster.write(keys(100, 200), -1);
         cluster.set("restore.rate", "1KiB");

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.meta.Admin;
@@ -34,6 +36,10 @@ class FeedInRepairTest {
     @Test
     void aFeedThatHasGivenALostWriteIsToldToScanAgain() {
         form(3);
+        long beforeWindow = now();
+        cluster.write(List.of(key(9)), 10);
+        cluster.write(List.of(key(9)), -1);
+        pass(3);
         node(3).cutPower();
         pass(3);
         long start = now();
@@ -49,6 +55,7 @@ class FeedInRepairTest {
 
         assertThat(cluster.contents()).isEmpty();
         assertRefused(() -> pageAfter(given));
+        assertRefused(() -> changesSince(beforeWindow));
         long afterwards = now();
         cluster.write(List.of(key(1)), 10);
         assertThat(changesSince(afterwards)).extracting(Version::key).containsExactly(key(1));
@@ -57,11 +64,11 @@ class FeedInRepairTest {
     @Test
     void aFeedFromBeforeTheWindowGoesThroughItPageByPage() {
         form(3);
-        long start = now();
+        ChangePage first = firstPage(now(), 1);
         for (int bytes = 1; bytes <= 5; bytes++) {
             cluster.write(List.of(key(0)), bytes);
         }
-        List<Version> written = changesSince(start);
+        List<Version> written = changesFrom(first);
         for (int bytes = 6; bytes <= 9; bytes++) {
             cluster.write(List.of(key(0)), bytes);
         }
@@ -71,7 +78,7 @@ class FeedInRepairTest {
 
         RepairedSpan span = repair(null, 1, 2);
 
-        assertThat(changesSince(Math.min(start, span.exactThrough())))
+        assertThat(changesFrom(first))
                 .hasSize(9)
                 .containsAll(written)
                 .filteredOn(version -> version.timestamp() > span.exactThrough())
@@ -83,17 +90,41 @@ class FeedInRepairTest {
         form(5);
         place(3, 4, 5);
         cluster.write(List.of(key(0), key(1)), 10);
-        long beforeDelete = now();
+        ChangePage beforeDelete = firstPage(now(), 1);
         cluster.write(List.of(key(0)), -1);
         long full = cluster.completed(cluster.startFull()).asOf();
+        ChangePage afterFull = firstPage(full, 1);
         cluster.write(List.of(key(2)), 10);
         cluster.completed(cluster.startIncremental());
         Stream.of(3, 4, 5).forEach(id -> node(id).cutPower());
 
         repair(TestCluster.URI, 3, 4, 5);
 
-        assertRefused(() -> changesSince(beforeDelete));
-        assertThat(changesSince(full)).extracting(Version::key).containsExactly(key(2));
+        assertRefused(() -> changesFrom(beforeDelete));
+        assertThat(changesFrom(afterFull)).extracting(Version::key).containsExactly(key(2));
+    }
+
+    @Test
+    void aFeedDoesNotShowACancelledRollbackThatARepairTookFromBackups() {
+        form(3);
+        cluster.load(100, 400);
+        cluster.completed(cluster.startFull());
+        cluster.load(100, 10);
+        ChangePage before = firstPage(now(), 1);
+        cluster.write(List.of(key(0)), 10);
+        cluster.set("restore.rate", "1KiB");
+        pass(3);
+        node(3).cutPower();
+        JobInfo rollback = cluster.until(cluster.startReplace(JobCalls.NEWEST, "key/"), shown -> shown.doneBytes() > 0);
+        cluster.call(new JobCalls.CancelJob(rollback.job()));
+        cluster.ended(rollback);
+        cluster.completed(cluster.startIncremental());
+        node(1).cutPower();
+        node(2).cutPower();
+        node(3).start();
+        repair(TestCluster.URI, 1, 2);
+
+        assertRefused(() -> changesFrom(before));
     }
 
     @ParameterizedTest
@@ -150,8 +181,12 @@ class FeedInRepairTest {
 
     /** In pages of one version. */
     private List<Version> changesSince(long from) {
+        return changesFrom(firstPage(from, 1));
+    }
+
+    private List<Version> changesFrom(ChangePage first) {
         long end = now();
-        ChangePage page = firstPage(from, 1);
+        ChangePage page = first;
         List<Version> versions = new ArrayList<>(page.versions());
         while (page.resolved() < end) {
             page = pageAfter(page);

@@ -6,6 +6,7 @@ import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.SealedData;
 import io.stillframe.runtime.Invariants;
 import java.util.List;
@@ -69,6 +70,23 @@ public final class Permit {
         scannedBytes += page.scannedBytes();
         savedBytes += page.packs().stream().mapToLong(Pack::logicalBytes).sum();
         return page;
+    }
+
+    /** Whether the last version of a part has a successor by the time. This may read one version beyond the budget. */
+    public boolean isReplacedBy(Version version, long time) {
+        Invariants.check(!spent, "a permit reads one page");
+        Key key = version.key();
+        Cursor cursor = version.timestamp() < time ? new Cursor(key, version.timestamp()) : null;
+        while (cursor != null && cursor.key().equals(key)) {
+            Page page = data.read(
+                    cursor, key.next(), Selection.changes(version.timestamp(), time), new PageLimits(budgetBytes, 1));
+            scannedBytes += page.scannedBytes();
+            if (!page.versions().isEmpty()) {
+                return true;
+            }
+            cursor = page.resume();
+        }
+        return false;
     }
 
     public boolean hasBytesLeft() {

@@ -178,7 +178,7 @@ public final class ChangeFeed {
             if (failure != null && page.isEmpty()) {
                 result.completeExceptionally(failure);
             } else {
-                result.complete(page.finish(cluster.clusterId()));
+                result.complete(page.finish(cluster.clusterId(), cluster.hasReached(Release.V0_7_1)));
             }
         }
     }

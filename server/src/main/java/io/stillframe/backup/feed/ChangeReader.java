@@ -105,12 +105,13 @@ final class ChangeReader {
     private CompletableFuture<Ready> prepare(Stretch stretch, long to, NavigableMap<Key, Span> quiet) {
         Span span = stretch.span();
         // A long restore is looked at in every pass, which should not log a seal each time.
-        if (inViewOfRestores(stretch, data.closuresAt(span.start()), to) instanceof Known closed) {
-            return completedFuture(closed);
+        Ready unsealed = inViewOfRestores(stretch, data.closuresAt(span.start()), to);
+        if (!(unsealed instanceof Unread unread)) {
+            return completedFuture(unsealed);
         }
         Map.Entry<Key, Span> around = quiet.floorEntry(span.start());
         if (around != null && around.getValue().contains(span)) {
-            return completedFuture(new Known(Finding.NOTHING));
+            return completedFuture(new Known(new Finding.Changes(List.of(), unread.rest())));
         }
         return Futures.on(loop, data.awaitSealed(span.start(), to)).thenApply(_ -> {
             SealedData.Closures closures = data.closuresAt(span.start());
@@ -122,7 +123,7 @@ final class ChangeReader {
     }
 
     private static Ready inViewOfRestores(Stretch stretch, SealedData.Closures closures, long to) {
-        closures.periods().stream().filter(ClosedPeriod::lost).forEach(lost -> requireOutside(lost, stretch, to));
+        Breaks.requirePassable(closures.periods(), stretch, to);
         Span open = stretch.span().intersect(closures.span());
         for (ClosedPeriod period : closures.periods()) {
             if (period.contains(to) && period.span().contains(open.start())) {
@@ -132,21 +133,6 @@ final class ChangeReader {
             }
         }
         return new Unread(stretch, open, closures.periods());
-    }
-
-    /**
-     * A consumer inside the period may have been given versions that are lost, or lack some. No pass takes one there after
-     * the repair, but for the key that it is in the middle of. Only a period from time 0 can end before the repair.
-     */
-    private static void requireOutside(ClosedPeriod lost, Stretch stretch, long to) {
-        boolean passesThrough = stretch.begun() && lost.since() > 0 && to >= lost.until();
-        if (lost.span().overlaps(stretch.span()) && lost.contains(stretch.from()) && !passesThrough) {
-            // The consumer may have no right to know keys outside its feed.
-            Span keys = lost.span().intersect(stretch.span());
-            throw new StillframeException(ErrorCode.TOOOLD, """
-                    the feed is at %d, and `range repair` may have lost writes of that time in the keys %s. Scan the \
-                    keys and start a feed from the scan's time, which must be %d or later""".formatted(stretch.from(), keys, lost.until()));
-        }
     }
 
     /** A consumer gets a short page rather than wait long, since its connection's later commands wait too. */

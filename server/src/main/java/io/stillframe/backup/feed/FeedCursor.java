@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * to one time. Keys that a restore has closed are left behind for a later pass.
  */
 final class FeedCursor {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
+
+    /** That of version 0.7.0, which has neither {@link #startedAt} nor {@link #resolved}. */
+    private static final int FIRST_FORMAT = 1;
+
     private static final int FIRST_REACH = 64;
+    private static final long NOT_STARTED = Long.MAX_VALUE;
 
     /** Bounds the cursor's size. With so many spans closed at once, the feed waits at the next. */
     private static final int STRETCHES_MAX = 64;
@@ -28,6 +33,12 @@ final class FeedCursor {
 
     /** The time of the present pass, or between passes of the last. */
     private long to;
+
+    /** The time of the first pass. See {@link Stretch#startedAt}. */
+    private long startedAt;
+
+    /** The time of the last pass that left no keys behind. That of any other lies in the middle of a restore. */
+    private long resolved;
 
     /** Where the pass goes on. Null between passes. */
     private @Nullable Key position;
@@ -40,16 +51,19 @@ final class FeedCursor {
 
     FeedCursor(Span span, long from) {
         this(new Frontier(span, from), from);
+        startedAt = NOT_STARTED;
     }
 
     private FeedCursor(Frontier frontier, long to) {
         this.frontier = frontier;
         this.to = to;
+        resolved = frontier.lowest();
     }
 
     static FeedCursor parse(String text, String clusterId, Span span) {
         ByteReader in = new ByteReader(checkedContents(text));
-        if (in.readVarint() != FORMAT) {
+        long format = in.readVarint();
+        if (format != FORMAT && format != FIRST_FORMAT) {
             throw refusal("the cursor is from a later release of Stillframe");
         }
         if (in.readVarint() != checksum(clusterId.getBytes(UTF_8))) {
@@ -62,19 +76,24 @@ final class FeedCursor {
         long reach = in.readVarint();
         Key position = in.readBoolean() ? Key.of(in.readBytes()) : null;
         boolean begun = position != null && in.readBoolean();
+        long startedAt = format == FORMAT ? in.readLong() : 0;
+        long resolved = format == FORMAT ? in.readLong() : to;
         FeedCursor cursor = new FeedCursor(Frontier.read(in, span), to);
         if ((position != null && !span.contains(position)) || cursor.frontier.highest() > to) {
             throw damaged();
         }
         cursor.position = position;
         cursor.begun = begun;
+        cursor.startedAt = startedAt;
+        cursor.resolved = Math.min(resolved, cursor.frontier.lowest());
         cursor.reach = Math.clamp(reach, 1, PageDraft.REACH_MAX);
         return cursor;
     }
 
-    String toText(String clusterId) {
+    /** Unless {@code upgraded}, a node of version 0.7.0 can read it. */
+    String toText(String clusterId, boolean upgraded) {
         ByteWriter out = new ByteWriter(64)
-                .writeVarint(FORMAT)
+                .writeVarint(upgraded ? FORMAT : FIRST_FORMAT)
                 .writeVarint(checksum(clusterId.getBytes(UTF_8)))
                 .writeVarint(checksum(frontier.span()))
                 .writeLong(to)
@@ -82,6 +101,9 @@ final class FeedCursor {
                 .writeBoolean(position != null);
         if (position != null) {
             out.writeBytes(position.bytes()).writeBoolean(begun);
+        }
+        if (upgraded) {
+            out.writeLong(startedAt).writeLong(resolved());
         }
         frontier.write(out);
         byte[] contents = out.toBytes();
@@ -101,14 +123,21 @@ final class FeedCursor {
         return position;
     }
 
-    /** See {@link Stretch#begun}. */
-    boolean hasBegun(Span keys) {
-        return begun && position != null && keys.equals(new Span(position, position.next()));
+    long resolved() {
+        return frontier.lowest() == to ? to : resolved;
+    }
+
+    /** The keys must have one time in the frontier. */
+    Stretch stretchOf(Span keys) {
+        boolean halfRead = begun && position != null && keys.equals(new Span(position, position.next()));
+        return new Stretch(keys, frontier.timeAt(keys.start()), halfRead, startedAt);
     }
 
     /** Does nothing unless time has moved on since the last pass. */
     void beginPass(long now) {
         if (now > to) {
+            resolved = resolved();
+            startedAt = Math.min(startedAt, now);
             to = now;
             begun = false;
             position = frontier.span().start();
@@ -123,8 +152,7 @@ final class FeedCursor {
             return;
         }
         Key key = resume.key();
-        begun = (begun && key.equals(position))
-                || resume.afterTimestamp() > frontier.stretchFrom(key).from();
+        begun = (begun && key.equals(position)) || resume.afterTimestamp() > frontier.timeAt(key);
         frontier.raise(keys.withEnd(key), to);
         frontier.raise(new Span(key, key.next()), Math.min(resume.afterTimestamp(), to));
         position = key;

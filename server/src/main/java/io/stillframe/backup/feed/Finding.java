@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node found at the start of a {@link Stretch}. */
 sealed interface Finding {
-    Finding NOTHING = new Changes(List.of(), null);
-
     /** The versions before {@code resume}, or those of the whole stretch if that is null. */
     record Changes(List<Version> versions, @Nullable Cursor resume) implements Finding {}
 

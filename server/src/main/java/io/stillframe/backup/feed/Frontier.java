@@ -58,9 +58,9 @@ final class Frontier {
     }
 
     /** The keys from this one on that have its time. */
-    Stretch stretchFrom(Key key) {
+    Span stretchFrom(Key key) {
         Key next = times.higherKey(key);
-        return new Stretch(new Span(key, next == null ? span.end() : next), timeAt(key), false);
+        return new Span(key, next == null ? span.end() : next);
     }
 
     /** The keys must lie within one stretch. */
@@ -80,7 +80,7 @@ final class Frontier {
         }
     }
 
-    private long timeAt(Key key) {
+    long timeAt(Key key) {
         return requireNonNull(times.floorEntry(key)).getValue();
     }
 }

@@ -74,9 +74,8 @@ final class Gathering {
                 return null;
             }
             while (route.range().span().contains(next)) {
-                Stretch whole = frontier.stretchFrom(next);
-                Span keys = whole.span().intersect(route.range().span());
-                add(node, new Stretch(keys, whole.from(), page.cursor.hasBegun(keys)));
+                Span keys = frontier.stretchFrom(next).intersect(route.range().span());
+                add(node, page.cursor.stretchOf(keys));
                 if (!keys.endsBefore(frontier.span())) {
                     return null;
                 }

@@ -14,6 +14,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.range.ClosedPeriod;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one call's stretches in order, over as many turns in the export queue as that takes. One thread uses it at a time. */
@@ -23,7 +24,13 @@ final class Reading {
 
     record Known(Finding finding) implements Ready {}
 
-    record Unread(Stretch stretch, Span open, List<ClosedPeriod> periods) implements Ready {}
+    record Unread(Stretch stretch, Span open, List<ClosedPeriod> periods) implements Ready {
+        /** Where the stretch goes on after its open keys, if it does. */
+        @Nullable
+        Cursor rest() {
+            return open.endsBefore(stretch.span()) ? Cursor.at(open.end()) : null;
+        }
+    }
 
     private final ReadStretches call;
     private final List<Ready> stretches;
@@ -83,9 +90,7 @@ final class Reading {
 
     private void read(Permit permit, Unread unread) {
         Page page = readPage(permit, unread);
-        List<Version> found = page.versions();
-        unread.periods().forEach(period -> found.removeIf(period::hasUndone));
-        for (Version version : found) {
+        for (Version version : withoutUndone(page.versions(), unread.periods(), permit)) {
             bytesLeft -= version.logicalBytes();
             if (bytesLeft < 0 && !(call.mayOverflow() && versionsLeft == call.versions())) {
                 resume = new Cursor(version.key(), version.timestamp() - 1);
@@ -96,9 +101,23 @@ final class Reading {
         }
         resume = page.resume();
         if (resume == null) {
-            Span open = unread.open();
-            endStretch(open.endsBefore(unread.stretch().span()) ? Cursor.at(open.end()) : null);
+            endStretch(unread.rest());
         }
+    }
+
+    private static List<Version> withoutUndone(List<Version> found, List<ClosedPeriod> periods, Permit permit) {
+        List<Version> kept = new ArrayList<>(found.size());
+        for (int i = 0; i < found.size(); i++) {
+            Version version = found.get(i);
+            Version next = i + 1 < found.size() ? found.get(i + 1) : null;
+            LongPredicate isReplacedBy = time -> next == null
+                    ? permit.isReplacedBy(version, time)
+                    : next.key().equals(version.key()) && next.timestamp() <= time;
+            if (periods.isEmpty() || periods.stream().noneMatch(period -> period.hides(version, isReplacedBy))) {
+                kept.add(version);
+            }
+        }
+        return kept;
     }
 
     private Page readPage(Permit permit, Unread unread) {

@@ -223,7 +223,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         long asOf = times.choose(job.order(), now);
         long oldest = times.firstUsable(term.leader().gcThreshold());
         if (job.order().withHistory()) {
-            return found.plan(Kind.FULL_WITH_HISTORY, Math.min(oldest, asOf), asOf);
+            return found.plan(Kind.FULL_WITH_HISTORY, Math.min(Math.max(oldest, times.historyStart()), asOf), asOf);
         }
         if (job.kind() == JobKind.FULL) {
             return start > 0 && oldest <= start && start < asOf

@@ -59,6 +59,11 @@ final class Provenance {
         return term.leader().founding().gated() && table.get(KEY) == null && opened.get(KEY) == null;
     }
 
+    /** 0 behind a gate, whose restore covers all earlier time. */
+    long foundedAt() {
+        return term.leader().founding().gated() ? 0 : term.leader().foundedAt();
+    }
+
     RestoringCluster restoringCluster() {
         return new RestoringCluster(term.cluster().clusterId(), table.get(KEY));
     }
@@ -82,6 +87,14 @@ final class Provenance {
             return isGated();
         }
         return (row.job() == job.id() && row.liftedGate()) || allFailedBefore(job);
+    }
+
+    /** Whether the job has filled this cluster with another's keys. Nobody can tell whose an earlier timestamp is. */
+    boolean beginsHistory(Job job) {
+        String source = job.order().restoresAllKeys() && job.succeeds() ? job.sourceCluster() : null;
+        return source != null
+                && !job.order().mode().compares()
+                && !source.equals(term.cluster().clusterId());
     }
 
     /** Ids count from 1. A row that has expired may have been the recovery's. */

@@ -35,6 +35,9 @@ public final class ReadTimes {
         windows.requireUsable(asOf, given);
         Job restore = restoreInTheWayAt(asOf);
         if (restore == null) {
+            if (given && asOf < historyStart()) {
+                throw historyStart() > provenance.foundedAt() ? beforeRestore(asOf) : beforeFounding(asOf);
+            }
             return asOf;
         }
         if (!given) {
@@ -42,10 +45,7 @@ public final class ReadTimes {
         }
         long first = Objects.requireNonNull(windowOf(restore)).first();
         if (first == 0) {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "at " + Timestamps.format(asOf) + " this cluster had yet to be restored, and held no keys."
-                            + " Choose a time after its restore, or use the backups that it was restored from");
+            throw beforeRestore(asOf);
         }
         throw new StillframeException(
                 ErrorCode.ERR,
@@ -126,6 +126,15 @@ public final class ReadTimes {
         return time;
     }
 
+    /** When this cluster's history starts, unless a window from time 0 says so. A restore's row is kept for as long as earlier times are retained. */
+    long historyStart() {
+        return store.all().stream()
+                .filter(job ->
+                        provenance.beginsHistory(job) && windowOf(job) instanceof Window closed && closed.first() > 0)
+                .mapToLong(job -> job.restore().visibleAt().orElse(0))
+                .reduce(provenance.foundedAt(), Math::max);
+    }
+
     /** The highest timestamp that a job reads at, or has read at. A restore may neither begin nor end below it. */
     long highestInUse() {
         return store.all().stream()
@@ -162,6 +171,20 @@ public final class ReadTimes {
 
     private List<Job> restoresInTheWay() {
         return store.unfinished().stream().filter(Job::holdsUpBackups).toList();
+    }
+
+    private static StillframeException beforeFounding(long asOf) {
+        return new StillframeException(
+                ErrorCode.TOOOLD,
+                Timestamps.format(asOf)
+                        + " is older than the retained history: this cluster had yet to be formed. Choose a later time");
+    }
+
+    private static StillframeException beforeRestore(long asOf) {
+        return new StillframeException(
+                ErrorCode.ERR,
+                "at " + Timestamps.format(asOf) + " this cluster had yet to be restored, and held no keys."
+                        + " Choose a time after its restore, or use the backups that it was restored from");
     }
 
     private static StillframeException waitFor(Job restore) {

@@ -36,6 +36,10 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
         return withToken(FenceToken.GATE);
     }
 
+    Fence succession() {
+        return withToken(FenceToken.SUCCESSION);
+    }
+
     CompletableFuture<Void> raise(Fence fence) {
         return walk(fence::raise);
     }

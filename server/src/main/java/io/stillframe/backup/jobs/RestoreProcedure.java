@@ -9,6 +9,7 @@ import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Strays;
 import io.stillframe.backup.work.Work;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
@@ -253,8 +254,11 @@ final class RestoreProcedure implements Procedure {
 
     private CompletableFuture<Void> open(Job job, RestoreFences fences) {
         boolean gated = provenance.isGated() || job.restore().closure() instanceof Closure.BehindGate;
+        boolean hidesPast =
+                !gated && provenance.beginsHistory(job) && term.cluster().hasReached(Release.V0_7_1);
         return inheritance
                 .take(job)
+                .thenCompose(_ -> hidesPast ? fences.lift(fences.succession()) : CompletableFuture.allOf())
                 .thenCompose(_ -> fences.lift(fences.current()))
                 .thenCompose(_ -> gated ? fences.lift(fences.gate()) : CompletableFuture.allOf());
     }

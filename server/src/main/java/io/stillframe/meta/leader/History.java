@@ -10,11 +10,21 @@ import java.util.function.BooleanSupplier;
  */
 final class History {
     static final String THRESHOLD = "gc-threshold";
+    static final String FOUNDED_AT = "founded-at";
 
     /** The threshold moves in steps of this share of the retention, so that an idle cluster seldom writes. */
     private static final int STEPS_PER_RETENTION = 200;
 
     private History() {}
+
+    /** A cluster is formed before it has a time. Once it has one, the threshold moves. */
+    static void dateFounding(Rows rows, long termStart) {
+        if (rows.number(FOUNDED_AT) == 0 && rows.gcThreshold() > 0) {
+            Rows.Batch changes = rows.changes();
+            changes.set(FOUNDED_AT, termStart);
+            changes.commit();
+        }
+    }
 
     static void advance(Rows rows, Duration retention, long now, BooleanSupplier shortOfSpace) {
         Rows.Batch changes = rows.changes();

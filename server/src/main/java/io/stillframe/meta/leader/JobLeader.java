@@ -68,7 +68,14 @@ final class JobLeader implements MetaLeader {
     }
 
     void start(LongSupplier clock) {
-        repeat(HISTORY_PERIOD, () -> advanceHistory(clock.getAsLong()));
+        long startNanos = cluster.loop().nanoTime();
+        repeat(HISTORY_PERIOD, () -> {
+            long now = clock.getAsLong();
+            advanceHistory(now);
+            if (control.isFirst) {
+                History.dateFounding(rows, now - (cluster.loop().nanoTime() - startNanos));
+            }
+        });
         cluster.startServices(this);
     }
 
@@ -145,6 +152,11 @@ final class JobLeader implements MetaLeader {
     @Override
     public List<UnsettledPeriod> unsettledPeriods() {
         return control.unsettled.periods();
+    }
+
+    @Override
+    public long foundedAt() {
+        return rows.number(History.FOUNDED_AT);
     }
 
     @Override

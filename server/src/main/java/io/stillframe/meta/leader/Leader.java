@@ -43,6 +43,10 @@ public final class Leader {
 
     private final MetaLease lease;
     private final Founding founding;
+
+    /** Whether the cluster was formed in this term. */
+    final boolean isFirst;
+
     private final Loop loop;
     private final CompletableFuture<Void> ended;
     private final Handlers handlers = new Handlers();
@@ -79,7 +83,8 @@ public final class Leader {
         settings = settingsTable.rows().getOrDefault(CURRENT, Settings.DEFAULTS);
         members = new Members(rows, loop);
         upgrade = new Upgrade(rows, members, founding);
-        if (rows.isNew()) {
+        isFirst = rows.isNew();
+        if (isFirst) {
             Rows.Batch first = rows.firstChanges();
             members.found(founding, first);
             first.commit();

@@ -12,6 +12,12 @@ public final class FenceToken {
     /** Of the periods whose versions a repair may have lost. They shut out nobody, but tell change feeds. */
     static final long LOSS = GATE - 1;
 
+    /**
+     * Of the time before a cluster without a gate was filled from another's backups. It is never raised: lifting it shuts
+     * clients out of all earlier times. Version 0.7.0 would not apply it so.
+     */
+    public static final long SUCCESSION = GATE - 2;
+
     private static final long JOB_MASK = 0xffff_ffffL;
 
     private FenceToken() {}

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.ClosedPeriod;
+import io.stillframe.range.ClosedPeriod.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,21 @@ public final class Fences {
             return until == STANDING;
         }
 
+        /** A repair notes the restores that it finds in backups with the gate's token. */
+        Cause cause() {
+            if (job == FenceToken.GATE || job == FenceToken.SUCCESSION) {
+                return since == 0 ? Cause.BIRTH : Cause.UNKNOWN_LOAD;
+            }
+            if (job == FenceToken.LOSS) {
+                return Cause.LOSS;
+            }
+            return FenceToken.undoes(job) ? Cause.UNDONE_LOAD : Cause.LOAD;
+        }
+
         boolean hides(long asOf, long reader) {
-            boolean applies = job == FenceToken.GATE ? reader == Request.NO_JOB : !FenceToken.isSameJob(job, reader);
+            boolean applies = job == FenceToken.GATE || job == FenceToken.SUCCESSION
+                    ? reader == Request.NO_JOB
+                    : !FenceToken.isSameJob(job, reader);
             return applies
                     && job != FenceToken.LOSS
                     && (asOf == Request.LATEST ? stands() : since <= asOf && asOf < until);
@@ -92,12 +106,7 @@ public final class Fences {
 
     public List<ClosedPeriod> periods() {
         return fences.stream()
-                .map(fence -> new ClosedPeriod(
-                        fence.span(),
-                        fence.since(),
-                        fence.until(),
-                        FenceToken.undoes(fence.job()),
-                        fence.job() == FenceToken.LOSS))
+                .map(fence -> new ClosedPeriod(fence.span(), fence.since(), fence.until(), fence.cause()))
                 .toList();
     }
 
@@ -151,7 +160,7 @@ public final class Fences {
             result.add(
                     concerned && fence.job() == job ? new Fence(job, fence.span(), fence.since(), visibleAt) : fence);
         }
-        return covering(result, new Fence(job, span, 0, 0));
+        return covering(result, new Fence(job, span, 0, job == FenceToken.SUCCESSION ? visibleAt : 0));
     }
 
     private static Fences covering(List<Fence> fences, Fence wanted) {

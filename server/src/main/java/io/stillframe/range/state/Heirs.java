@@ -81,7 +81,8 @@ public final class Heirs {
     public static List<ClosedPeriod> undoneIn(RangeState state, List<Restore> restores) {
         return state.shape.fences().all().stream()
                 .filter(fence -> fence.stands() && fateOf(fence, restores) == Fate.UNDONE)
-                .map(fence -> new ClosedPeriod(fence.span(), fence.since(), fence.until(), true, false))
+                .map(fence ->
+                        new ClosedPeriod(fence.span(), fence.since(), fence.until(), ClosedPeriod.Cause.UNDONE_LOAD))
                 .toList();
     }
 
@@ -106,7 +107,8 @@ public final class Heirs {
     /** Those of restores and the gate, without what repairs have noted among them. */
     public static Stream<RepairPort.FenceSeen> fencesIn(RangeShape shape) {
         return shape.fences().all().stream()
-                .filter(fence -> fence.job() != FenceToken.LOSS && fence.until() > 0)
+                .filter(fence ->
+                        fence.job() != FenceToken.LOSS && fence.job() != FenceToken.SUCCESSION && fence.until() > 0)
                 .filter(fence -> fence.job() != FenceToken.GATE || fence.since() == 0)
                 .map(fence -> fence.stands()
                         ? new RepairPort.FenceSeen(fence.job(), fence.span(), 0)

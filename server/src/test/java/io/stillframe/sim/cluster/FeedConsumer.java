@@ -131,10 +131,31 @@ final class FeedConsumer {
         }
     }
 
+    /** A younger feed must have started in the middle of a restore, where reads are refused too. */
     private void requireTooOld(FeedRecord feed, long now) {
-        if (now - feed.resolved() < world.shape().retention().toNanos()) {
+        if (now - feed.resolved() >= world.shape().retention().toNanos()) {
+            return;
+        }
+        if (feed.resolved() != feed.from() || !span.overlaps(Keyspace.RESTORED)) {
             throw new AssertionError("A feed at %d was called too old by %d".formatted(feed.resolved(), now));
         }
+        requireUnreadable(span.intersect(Keyspace.RESTORED), feed.from());
+    }
+
+    private void requireUnreadable(Span keys, long start) {
+        client.scan(keys, start, 1000)
+                .whenComplete((page, failure) -> later(() -> {
+                    if (failure == null && page.resume() == null) {
+                        throw new AssertionError(
+                                "A feed from %d was refused, though that time can be read".formatted(start));
+                    } else if (failure == null) {
+                        requireUnreadable(keys.withStart(page.resume()), start);
+                    } else if (Futures.codeOf(failure) == ErrorCode.RESTORING) {
+                        simulator.count("feeds: started in a restore");
+                    } else if (Futures.codeOf(failure) != ErrorCode.TOOOLD) {
+                        requireUnreadable(keys, start);
+                    }
+                }));
     }
 
     /** Also takes the step out of its future, which would swallow a failed check. */

@@ -23,6 +23,10 @@ public final class FeedRecord {
         resolved = from;
     }
 
+    public long from() {
+        return from;
+    }
+
     public long resolved() {
         return resolved;
     }

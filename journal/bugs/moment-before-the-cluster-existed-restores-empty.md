@@ -1,0 +1,19 @@
+# A moment before the cluster existed was restored as empty
+
+**Found by** a tester of the operator's tools, on real processes.
+
+**How it showed.** A successor's backup `--with-history` claimed the four hours before it was formed. `init --restore --as-of` such a time opened
+with no keys.
+
+**Cause.** The history began at the GC threshold, which knows nothing of the founding.
+
+**Fix.** It begins no earlier than the founding, or the end of a restore from another cluster. Earlier times are refused for `--as-of`. The first try
+read the clock when the first rows were written, but the cluster has no time then. The first leader now counts back once it has one. See [the
+design](../breaks-in-history.md).
+
+**In a mixed cluster** a leader of 0.7.0 plans as before. The founding is unknown if an earlier release formed the cluster, or its first leader died
+within seconds. Existing backups keep their claim.
+
+**Test.** `BreaksInHistoryTest`.
+
+**Cost.** One metadata row.

@@ -1,0 +1,131 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.key;
+import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.KnownIssue;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.ChangePage;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.ReadChanges;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BreaksInHistoryTest extends ClusterFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"gated", "formed later", "formed earlier"})
+    void aRestoredClusterRefusesTheFormerOnesTimestamps(String kind) {
+        TestCluster spare = anotherCluster("b", 1);
+        long behind = now(cluster);
+        cluster.load(10, 10);
+        cluster.completed(cluster.startFull());
+        cluster.load(20, 10);
+        long ahead = now(cluster);
+        TestCluster next = switch (kind) {
+            case "gated" -> cluster.replace(new Admin.InitForRestore());
+            case "formed later" -> cluster.replace(new Admin.Init());
+            default -> spare;
+        };
+        pass(5);
+        next.completed(next.startRestore(NEWEST, ""));
+
+        for (long former : List.of(behind, ahead)) {
+            assertRefused(ErrorCode.TOOOLD, () -> changes(next, former));
+            assertRefused(ErrorCode.RESTORING, () -> next.await(() -> next.client.scan(Span.ALL, former, 100)));
+        }
+        long own = now(next);
+        next.write(List.of(key(1)), 10);
+        assertThat(changes(next, own).versions()).hasSize(1);
+        assertThat(next.await(() -> next.client.scan(Span.ALL, own, 100)).rows())
+                .hasSize(10);
+    }
+
+    @Test
+    void aRestoredClusterRefusesATimestampOfAFormerOneThatRanOn() {
+        cluster.load(10, 10);
+        cluster.completed(cluster.startFull());
+        TestCluster next = anotherCluster("b", 1);
+        next.completed(next.startRestore(NEWEST, ""));
+        pass(5);
+        ChangePage former = changes(cluster, now(cluster));
+        pass(5);
+
+        assertRefused(ErrorCode.ERR, () -> next.call(new ReadChanges(Span.ALL, 0, former.cursor(), 1, false)));
+        KnownIssue.expectedToFail(
+                "to raise a throwable", () -> assertRefused(ErrorCode.TOOOLD, () -> changes(next, former.resolved())));
+    }
+
+    @Test
+    void noBackupHoldsATimeBeforeItsClusterWasFormed() {
+        long earlier = now(cluster) - Duration.ofMinutes(10).toNanos();
+        cluster.load(10, 10);
+        pass(30);
+        JobInfo full = cluster.completed(backUp(NEWEST, true));
+
+        assertThat(archive.manifest(full.id()).firstRestorable()).isGreaterThan(earlier);
+        assertThatThrownBy(() -> cluster.completed(backUp(earlier, false))).hasMessageContaining("yet to be formed");
+    }
+
+    @Test
+    void historyShowsNothingOfACancelledRestore() {
+        for (int n = 0; n < 100; n++) {
+            Key key = key(n);
+            Duration lifetime = n % 2 == 0 ? Duration.ofSeconds(60) : Duration.ofDays(1);
+            cluster.await(() -> cluster.client.put(key, new byte[4000], lifetime));
+        }
+        JobInfo full = cluster.completed(cluster.startFull());
+        cluster.load(100, -1);
+        List<List<Version>> before = List.of(history(key(0)), history(key(1)));
+        cluster.set("restore.rate", "1KiB");
+        JobInfo restore = cluster.until(cluster.startRestore(NEWEST, "key/"), shown -> shown.doneBytes() > 1000);
+        cluster.call(new JobCalls.PauseJob(restore.job()));
+        pass(60);
+        cluster.call(new JobCalls.CancelJob(restore.job()));
+        cluster.ended(restore);
+        JobInfo last = cluster.completed(cluster.startIncremental());
+
+        for (int n = 0; n < 2; n++) {
+            assertThat(history(key(n))).hasSize(2).isEqualTo(before.get(n));
+            List<Version> saved = new ArrayList<>();
+            archive.forEachVersion(archive.chain(List.of(full.id(), last.id()), last.asOf()), key(n), saved::add);
+            assertThat(saved).isEqualTo(before.get(n));
+        }
+    }
+
+    private List<Version> history(Key key) {
+        Request scan = Request.Scan.versionsOf(key, 0, now(cluster), 100);
+        return ((Response.Rows) cluster.await(() -> cluster.client.send(scan))).versions();
+    }
+
+    private JobInfo backUp(long asOf, boolean withHistory) {
+        return cluster.call(
+                new JobCalls.CreateBackup(cluster.newRequestId(), TestCluster.URI, null, false, asOf, withHistory));
+    }
+
+    private static ChangePage changes(TestCluster of, long from) {
+        return of.call(new ReadChanges(Span.ALL, from, null, 100, false));
+    }
+
+    private static long now(TestCluster of) {
+        return of.await(of.client::now);
+    }
+
+    private static void assertRefused(ErrorCode code, ThrowingCallable call) {
+        assertThatThrownBy(call).matches(failure -> Futures.codeOf(failure) == code);
+    }
+}
