@@ -62,10 +62,12 @@ final class MergeCommand extends BackupCommands.OnCollection {
         MergeThreads threads = MergeThreads.ofThisProcess();
         Executor executor = threads.start();
         RandomGenerator random = new SecureRandom();
+        String owner = null;
         while (true) {
             try {
-                Merges.Start start = archive.merges().begin(time, part.count(), now(), random);
+                Merges.Start start = archive.merges().beginFor(owner, time, part.count(), now(), random);
                 time = start.asOf();
+                owner = start.clusterId();
                 Merge merge = start.merge();
                 int left = merge == null
                         ? 0

@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Parallel;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -43,6 +44,18 @@ public final class MergeRun {
      * @param onSlice hears how many slices this part has left
      */
     public int run(Part part, Executor executor, long readAheadBytes, RandomGenerator random, IntConsumer onSlice) {
+        try {
+            return runSlices(part, executor, readAheadBytes, random, onSlice);
+        } catch (ArchiveException failed) {
+            if (!failed.mayPass()) {
+                merges.letGo(merge.plan());
+            }
+            throw failed;
+        }
+    }
+
+    private int runSlices(
+            Part part, Executor executor, long readAheadBytes, RandomGenerator random, IntConsumer onSlice) {
         List<Integer> own = merge.slicesLeft().stream().filter(part::has).toList();
         AtomicInteger ownLeft = new AtomicInteger(own.size());
         Parallel<Boolean> slices = new Parallel<>(executor, merged -> {

@@ -7,6 +7,7 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.DamagedRecord;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Holds;
@@ -49,13 +50,18 @@ public final class Merges {
      *
      * @param merge null if the collection has that full already
      */
-    public record Start(String id, long asOf, @Nullable Merge merge) {}
+    public record Start(
+            String id,
+            String clusterId,
+            long asOf,
+            @Nullable Merge merge) {}
 
     final Archive archive;
     final Destination destination;
     final Keyring keys;
     final Inventory inventory;
     final SealedFiles sealed;
+    private final Holds holds;
 
     Merges(Archive archive, Destination destination, Keyring keys, Inventory inventory) {
         this.archive = archive;
@@ -63,6 +69,7 @@ public final class Merges {
         this.keys = keys;
         this.inventory = inventory;
         sealed = new SealedFiles(destination, keys);
+        holds = new Holds(destination);
     }
 
     /** For the files through which workers and their cluster speak. An earlier key counts for nothing there. */
@@ -81,7 +88,24 @@ public final class Merges {
      * @param parts into how many parts, at least, the work must divide
      */
     public Start begin(@Nullable Long asOf, int parts, long now, RandomGenerator random) {
-        return begin(asOf, parts, now, random, MergePlan::sliceBytesFor);
+        return beginFor(null, asOf, parts, now, random);
+    }
+
+    /** The same, but given a cluster, it refuses unless that is the owner. */
+    public Start beginFor(
+            @Nullable String clusterId, @Nullable Long asOf, int parts, long now, RandomGenerator random) {
+        return begin(clusterId, asOf, parts, now, random, MergePlan::sliceBytesFor);
+    }
+
+    /** Refuses unless the full, be it complete or being merged, holds the keys of this cluster, which owns the collection. */
+    public void requireOf(String clusterId, String id, long asOf) {
+        requireMayMerge(clusterId);
+        String found = isListed(id, asOf)
+                ? archive.manifest(id).clusterId()
+                : open(id, asOf).plan().clusterId();
+        if (!found.equals(clusterId)) {
+            throw ArchiveException.refused("backup " + id + " is of another cluster, " + found);
+        }
     }
 
     /** The merge that has begun for the time with this key. */
@@ -118,21 +142,31 @@ public final class Merges {
     }
 
     Start begin(@Nullable Long asked, int parts, long now, RandomGenerator random, ToLongFunction<Chain> sliceBytes) {
-        String owner = requireMayMerge();
+        return begin(null, asked, parts, now, random, sliceBytes);
+    }
+
+    private Start begin(
+            @Nullable String clusterId,
+            @Nullable Long asked,
+            int parts,
+            long now,
+            RandomGenerator random,
+            ToLongFunction<Chain> sliceBytes) {
         for (int attempts = 0; ; attempts++) {
             Inventory.requirePatience(attempts);
+            String owner = requireMayMerge(clusterId);
             sweep(now);
             Chain chain = soundChain(asked != null ? asked : interruptedAt(now), owner);
             Manifest base = chain.backups().getFirst();
             if (base.asOf() == chain.asOf()) {
-                return new Start(base.id(), base.asOf(), null);
+                return new Start(base.id(), base.clusterId(), base.asOf(), null);
             }
             Optional<BackupSummary> existing = fullAt(
                     chain.asOf(),
                     base.clusterId(),
                     inventory.view(Scope.since(chain.asOf())).contents().backups());
             if (existing.isPresent()) {
-                return new Start(existing.get().id(), chain.asOf(), null);
+                return new Start(existing.get().id(), base.clusterId(), chain.asOf(), null);
             }
             String name = planOf(chain.asOf());
             if (destination.read(name, 0, 1) == null) {
@@ -153,10 +187,11 @@ public final class Merges {
                                 now),
                         Layout.MANIFESTS);
             }
-            MergePlan plan = sealed.read(name, MergePlan.class);
-            Merge merge = plan == null ? null : join(plan, now);
+            MergePlan plan = readOrDeleteIfDamaged(name);
+            // After a take-over meanwhile, the name may hold the new owner's plan.
+            Merge merge = plan == null || !plan.clusterId().equals(base.clusterId()) ? null : join(plan, now);
             if (merge != null) {
-                return new Start(merge.id(), merge.asOf(), merge);
+                return new Start(merge.id(), base.clusterId(), merge.asOf(), merge);
             }
         }
     }
@@ -185,7 +220,12 @@ public final class Merges {
 
     /** Gives an unfinished merge up. Without the key to its plan, this only frees its inputs. */
     public void forget(String id) {
-        archive.release(id);
+        try {
+            archive.release(id);
+        } catch (SetupException forbidden) {
+            holds.expire(id);
+            throw forbidden;
+        }
         plans().forEach((name, plan) -> {
             if (plan.id().equals(id)) {
                 clearUp(name, plan);
@@ -236,6 +276,11 @@ public final class Merges {
         return destination.readExpected(Layout.markOf(id), 0, 1) != null;
     }
 
+    /** The merge no longer holds its inputs, and only one who names its time goes on with it. This deletes nothing. */
+    void letGo(MergePlan plan) {
+        holds.expire(plan.id());
+    }
+
     void clearUp(MergePlan plan) {
         clearUp(planOf(plan.asOf()), plan);
     }
@@ -259,6 +304,17 @@ public final class Merges {
             if (plan.equals(sealed.readIfSound(name, MergePlan.class))) {
                 destination.delete(List.of(name));
             }
+        } else {
+            letGo(plan);
+        }
+    }
+
+    private @Nullable MergePlan readOrDeleteIfDamaged(String name) {
+        try {
+            return sealed.read(name, MergePlan.class);
+        } catch (DamagedRecord damaged) {
+            destination.delete(List.of(name));
+            return null;
         }
     }
 
@@ -285,8 +341,8 @@ public final class Merges {
         return isMarked(plan.id()) ? merge : null;
     }
 
-    /** Gives the owner, if there is one. */
-    private @Nullable String requireMayMerge() {
+    /** Gives the cluster or, given none, the owner if there is one. */
+    private @Nullable String requireMayMerge(@Nullable String clusterId) {
         Snapshot head = inventory.head();
         if (head.source() == Snapshot.Source.NO_LOG_YET) {
             throw ArchiveException.refused(
@@ -296,10 +352,11 @@ public final class Merges {
         }
         Identity identity = head.entry().identity();
         if (identity == null) {
-            return null;
+            return clusterId;
         }
-        archive.ownership().requireMayWrite(identity.owner());
-        return identity.owner();
+        String owner = Objects.requireNonNullElse(clusterId, identity.owner());
+        archive.ownership().requireMayWrite(owner);
+        return owner;
     }
 
     /** A merged full would pass for sound, whatever doubt there was about its inputs. */
@@ -319,13 +376,18 @@ public final class Merges {
                 .filter(stored ->
                         stored.getKey().equals(planOf(stored.getValue().asOf())))
                 .map(Map.Entry::getValue)
-                .filter(plan -> plan.ofNewest() && isHeld(plan, now))
+                .filter(plan -> plan.ofNewest() && isHeld(plan, now) && !isNeedlessUpTo(Long.MAX_VALUE, plan))
                 .map(MergePlan::asOf)
                 .max(Long::compare)
                 .orElse(null);
     }
 
     private boolean isNeedless(MergePlan plan) {
+        return isNeedlessUpTo(plan.asOf(), plan);
+    }
+
+    /** A full that was exported up to that time counts against it. */
+    private boolean isNeedlessUpTo(long time, MergePlan plan) {
         View view = inventory.view(Scope.ALL, Set.of(plan.chain().getFirst()));
         // A share that is away looks empty.
         Archive.requireMounted(destination);
@@ -336,7 +398,7 @@ public final class Merges {
         List<BackupSummary> sound = view.contents().backups();
         return (identity != null && !identity.owner().equals(plan.clusterId()))
                 || fullAt(plan.asOf(), plan.clusterId(), sound).isPresent()
-                || objection(plan.chain().getFirst(), plan.asOf(), sound) != null;
+                || objection(plan.chain().getFirst(), time, sound) != null;
     }
 
     private Optional<BackupSummary> fullAt(long asOf, String clusterId, List<BackupSummary> backups) {
@@ -349,8 +411,7 @@ public final class Merges {
     }
 
     private boolean isHeld(MergePlan plan, long now) {
-        return new Holds(destination)
-                .live(now).stream().anyMatch(hold -> hold.reader().equals(plan.id()));
+        return holds.live(now).stream().anyMatch(hold -> hold.reader().equals(plan.id()));
     }
 
     private boolean isStored(MergePlan plan) {

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RangeStarts;
@@ -173,6 +175,75 @@ class MergeTest {
 
         assertThat(merge(merger, null)).isEqualTo(id);
         assertThat(archive.manifest(merge(merger, null)).asOf()).isEqualTo(400);
+    }
+
+    @Test
+    void aCompleteMergeThatMayNotClearUpIsNotTakenForInterrupted() {
+        destination.beforeEachCall((operation, _) -> {
+            if (operation == MemoryDestination.Operation.DELETE) {
+                throw new SetupException("access denied", null);
+            }
+        });
+        merge(merger, null);
+        history.backUp(archive, History.incremental(300, 400));
+
+        assertThat(History.drain(archive.dump(merge(merger, null)))).isEqualTo(history.stateAt(400));
+        assertThat(new Holds(destination).live(0)).isEmpty();
+    }
+
+    @Test
+    void aMergeThatFailsOnDamageStopsNeitherPruningNorLaterMerges() {
+        History.flipABitOf(destination, "full-100");
+        assertThatThrownBy(() -> merge(merger, null)).hasMessageContaining("full-100");
+        assertThat(new Holds(destination).live(0)).isEmpty();
+        history.backUp(archive, full(400), History.incremental(400, 500));
+
+        assertThat(History.prune(archive, History.CLUSTER, 400)).contains("full-100");
+        merge(merger, null);
+        assertMergedOnce(500);
+    }
+
+    @Test
+    void anInterruptedMergeGivesWayToAFullThatWasExportedSince() {
+        begin(merger, null, 1);
+        history.backUp(archive, full(400), History.incremental(400, 500));
+
+        assertThat(archive.manifest(merge(merger, null)).asOf()).isEqualTo(500);
+    }
+
+    @Test
+    void aFormerOwnerGetsNeitherTheNewOwnersMergeNorItsFull() {
+        archive.ownership().claim("cluster-b", true, random);
+        history.backUp(
+                archive,
+                new BackupSpec(
+                        "heirs",
+                        "cluster-b",
+                        Kind.FULL_WITH_HISTORY,
+                        200,
+                        400,
+                        List.of(),
+                        full(400).configuration()));
+
+        for (long asOf : List.of(250L, 400L)) {
+            assertThatThrownBy(() -> merger.merges().beginFor(History.CLUSTER, asOf, 1, 0, random))
+                    .hasMessageContaining("another cluster");
+            // What a worker of version 0.7.0 would answer.
+            String id = begin(merger, asOf, 1).id();
+            merger.merges().requireOf("cluster-b", id, asOf);
+            assertThatThrownBy(() -> merger.merges().requireOf(History.CLUSTER, id, asOf))
+                    .hasMessageContaining("another cluster");
+        }
+    }
+
+    @Test
+    void aDamagedPlanIsMadeAnew() {
+        begin(merger, 250L, 1);
+        destination
+                .files()
+                .forEach((name, content) -> content[content.length / 2] ^= (byte) (name.endsWith(".plan") ? 1 : 0));
+
+        assertThat(History.drain(archive.dump(merge(merger, 250L)))).isEqualTo(history.stateAt(250));
     }
 
     @Test

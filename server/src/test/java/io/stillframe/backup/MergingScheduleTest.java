@@ -304,6 +304,45 @@ class MergingScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void aFormerOwnersMergeFailsThoughTheNewOwnerCoversItsMoment() {
+        TestCluster heir = anotherCluster("heir", 1);
+        heir.load(7, 10);
+        JobInfo job = slowMerge();
+        cluster.call(new JobCalls.PauseJob(job.job()));
+
+        heir.completed(heir.call(new JobCalls.CreateBackup(
+                heir.newRequestId(), TestCluster.URI, null, false, JobCalls.NEWEST, true, true, Pace.USUAL, false)));
+        cluster.call(new JobCalls.ResumeJob(job.job()));
+
+        assertThat(cluster.ended(job).error()).contains("another cluster");
+        assertThat(merged()).isEmpty();
+    }
+
+    @Test
+    void aWorkerKeepsItsTasksWhenTheScheduleIsDroppedAndCreatedAgain() {
+        schedule(Duration.ZERO);
+        SimWorker worker = new SimWorker(simulator, outside);
+        simulator.await(
+                "a plan", Duration.ofMinutes(3), () -> worker.done.stream().anyMatch(Task.PlanMerge.class::isInstance));
+        worker.slowDown(Duration.ofSeconds(40));
+        pass(5);
+        List<Object> given = unansweredByWorker();
+        assertThat(given).isNotEmpty();
+        JobInfo job = mergeJobs().getFirst();
+
+        cluster.call(new ScheduleCalls.DropSchedule(1));
+        cluster.call(new ScheduleCalls.CreateMergingSchedule(
+                new ScheduleCalls.CreateSchedule(100, TestCluster.URI, null, "0 0 29 2 *", EVERY_MINUTE, 0)));
+
+        for (int seconds = 0; seconds < 25; seconds++) {
+            pass(1);
+            assertThat(unansweredByWorker()).containsAnyElementsOf(given);
+        }
+        worker.slowDown(Duration.ZERO);
+        assertThat(cluster.completed(job).id()).isEqualTo(merged().getFirst().id());
+    }
+
+    @Test
     void aDamagedBaseIsNamedAndAFullIsExported() {
         schedule(Duration.ZERO);
         String first = awaitBackup(BackupSummary::startsChain).id();
@@ -444,6 +483,15 @@ class MergingScheduleTest extends ClusterFixture {
         return cluster.call(new JobCalls.ListJobs()).jobs().stream()
                 .filter(job -> job.kind() == JobKind.MERGE)
                 .toList();
+    }
+
+    private List<Object> unansweredByWorker() {
+        String report = destination.files().keySet().stream()
+                .filter(name -> name.endsWith(".report"))
+                .findFirst()
+                .orElseThrow();
+        return List.copyOf((List<?>)
+                outside.merges().withPresentKey().read(report, Map.class).get("unanswered"));
     }
 
     private void watchNodes() {

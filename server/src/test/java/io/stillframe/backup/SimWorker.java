@@ -19,6 +19,7 @@ final class SimWorker {
     private final SimProcess clock;
     private boolean dead;
     private long frozenUntilNanos;
+    private long slowerByNanos;
 
     SimWorker(Simulator simulator, Archive archive) {
         this.simulator = simulator;
@@ -28,7 +29,7 @@ final class SimWorker {
         worker = new BackupWorker(
                 "w" + simulator.random().nextInt(1 << 30),
                 archive,
-                step -> after(simulator.between(Duration.ZERO, Duration.ofMillis(500)), step),
+                step -> after(slowerByNanos + simulator.between(Duration.ZERO, Duration.ofMillis(500)), step),
                 2,
                 0,
                 simulator.random(),
@@ -38,6 +39,10 @@ final class SimWorker {
                             + answer.getClass().getSimpleName());
                 });
         exchange();
+    }
+
+    void slowDown(Duration eachStep) {
+        slowerByNanos = eachStep.toNanos();
     }
 
     void kill() {

@@ -38,6 +38,14 @@ public final class Holds {
         destination.delete(List.of(nameOf(reader)));
     }
 
+    /** Ends the reader's hold, if it has one, without the right to delete. */
+    public void expire(String reader) {
+        Hold hold = CheckedJson.read(destination, nameOf(reader), FORMAT, Hold.class);
+        if (hold != null && hold.expiresAt() > 0) {
+            put(reader, hold.clusterId(), hold.from(), 0);
+        }
+    }
+
     /** The live hold on the cluster's backups that reaches back furthest. */
     public Optional<Hold> oldest(String clusterId, long now) {
         return live(now).stream()

@@ -45,10 +45,12 @@ public final class MergeAttempt {
     public CompletableFuture<Answer.Planned> plan() {
         CompletableFuture<Answer.Planned> plan = new CompletableFuture<>();
         return run(
-                        List.of(new Task.PlanMerge(asOf, term.time())),
+                        List.of(new Task.PlanMerge(
+                                asOf, term.time(), term.cluster().clusterId())),
                         JobRate.USUAL,
                         (answer, _) -> plan.complete((Answer.Planned) answer))
-                .thenCompose(_ -> plan);
+                .thenCompose(_ -> plan)
+                .thenCompose(this::requireOwn);
     }
 
     /** Does the slices that are left, and completes the full. The listener hears the share that is done. */
@@ -77,6 +79,15 @@ public final class MergeAttempt {
     public void stop() {
         stopped = true;
         stage.cancel(false);
+    }
+
+    private CompletableFuture<Answer.Planned> requireOwn(Answer.Planned plan) {
+        String clusterId = term.cluster().clusterId();
+        return clusterId.equals(plan.clusterId())
+                ? CompletableFuture.completedFuture(plan)
+                : term.archives()
+                        .run(location, archive -> archive.merges().requireOf(clusterId, plan.id(), asOf))
+                        .thenApply(_ -> plan);
     }
 
     private double shareDone(Answer.Planned plan) {

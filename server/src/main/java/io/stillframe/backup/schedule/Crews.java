@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.tasks.Crew;
+import io.stillframe.backup.work.Location;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +24,7 @@ final class Crews {
     }
 
     Crew of(Schedule schedule) {
-        Crew crew = crews.computeIfAbsent(schedule.id(), _ -> new Crew(term, schedule.location(), schedule.merges()));
+        Crew crew = crews.computeIfAbsent(schedule.id(), _ -> newCrew(schedule.location(), schedule.merges()));
         crew.moveTo(schedule.location());
         return crew;
     }
@@ -34,10 +35,17 @@ final class Crews {
         return schedule != null
                 ? of(schedule)
                 : crews.computeIfAbsent(
-                        job.order().schedule(), _ -> new Crew(term, job.order().collection(), true));
+                        job.order().schedule(), _ -> newCrew(job.order().collection(), true));
     }
 
     void advance(LongPredicate hasMergeJob) {
+        // These go first, since the job of a dropped schedule may have an earlier key than the workers.
+        for (Schedule schedule : store.all()) {
+            Crew crew = of(schedule);
+            if (schedule.merges() && (!schedule.paused() || schedule.lastSuccess() > 0)) {
+                crew.exchangeIfDue();
+            }
+        }
         for (long id : List.copyOf(crews.keySet())) {
             if (store.find(id) != null) {
                 continue;
@@ -48,11 +56,9 @@ final class Crews {
                 requireNonNull(crews.remove(id)).close();
             }
         }
-        for (Schedule schedule : store.all()) {
-            Crew crew = of(schedule);
-            if (schedule.merges() && (!schedule.paused() || schedule.lastSuccess() > 0)) {
-                crew.exchangeIfDue();
-            }
-        }
+    }
+
+    private Crew newCrew(Location location, boolean usesWorkers) {
+        return new Crew(term, location, usesWorkers, List.copyOf(crews.values()));
     }
 }

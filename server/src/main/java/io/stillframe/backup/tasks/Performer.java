@@ -75,8 +75,8 @@ final class Performer {
 
     private Steps stepsOf(Task task, RandomGenerator random) {
         return switch (task) {
-            case Task.PlanMerge(long asOf, long now) ->
-                Steps.ended(planned(archive.merges().begin(asOf, 1, now, random)));
+            case Task.PlanMerge plan ->
+                Steps.ended(planned(archive.merges().beginFor(plan.clusterId(), plan.asOf(), 1, plan.now(), random)));
             case Task.MergeSlice(String id, long asOf, int number) -> {
                 MergeSlice slice = merge(id, asOf).slice(number, readAheadBytes, random);
                 yield new Steps(slice::advance, () -> slice.isDone() ? new Answer.Done() : null);
@@ -106,8 +106,8 @@ final class Performer {
     private static Answer planned(Merges.Start start) {
         Merge merge = start.merge();
         return merge == null
-                ? new Answer.Planned(start.id(), 0, List.of(), 0)
-                : new Answer.Planned(merge.id(), merge.slices(), merge.slicesLeft(), merge.bytes());
+                ? new Answer.Planned(start.id(), 0, List.of(), 0, start.clusterId())
+                : new Answer.Planned(merge.id(), merge.slices(), merge.slicesLeft(), merge.bytes(), start.clusterId());
     }
 
     private Merge merge(String id, long asOf) {

@@ -2,11 +2,12 @@ package io.stillframe.backup.tasks;
 
 import io.stillframe.archive.Sample;
 import io.stillframe.protocol.Span;
+import org.jspecify.annotations.Nullable;
 
 /** Some seconds of work on a collection. */
 public sealed interface Task {
-    /** Begins or joins the merge for a time. */
-    record PlanMerge(long asOf, long now) implements Task {}
+    /** Begins or joins the merge of a cluster's backups for a time. A leader of version 0.7.0 names no cluster. */
+    record PlanMerge(long asOf, long now, @Nullable String clusterId) implements Task {}
 
     record MergeSlice(String id, long asOf, int slice) implements Task {}
 
