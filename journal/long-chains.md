@@ -1,55 +1,23 @@
-# Choosing among many backups
+# Reading long chains
 
-## The problem
+An open backup holds about 160 KiB: a block, its decrypted copy and a part of its catalog. A reader that opened a whole chain
+therefore needed 230 MiB for a day of one incremental a minute.
 
-Verifying one full and 4,000 empty incrementals took about 30 s, and 2,000 took 6. There was no data to read.
+A reader now keeps 48 backups open, and more only as far as half of its memory pays for them. Beyond that it streams the full, and
+reads the incrementals in passes. A pass puts each key's newest version into a table of fixed size, with 32 backups open at a time.
+A full table drops its last keys, and the next pass starts there. A pass skips the backups whose next key is known to come later.
+Without that, keys that rise with time would have every backup opened in every pass.
 
-- Each link of a chain was found by a scan of all backups, so one chain cost n².
-- `verify` made the chain of every backup, only to see whether there was one. That made it n³.
-- A schedule's look at its collection compared every backup with every other.
-- Pruning listed what each aged full would replace, and folding built a new timeline for each round.
+Cutting a chain into slices opened every catalog. It now reads 48 at a time, into a histogram whose size goes by the number of slices.
+Joining its cells by size alone put 65% of the bytes in the first half of the keys, so it keeps at least a thousand.
 
-## The index
+**Cost.** Where writes are spread over all keys, each pass opens every incremental again, for about 5 MiB of changed rows with the
+least memory. A larger heap makes a restore's or a command's table larger. Chains of up to 48 backups are read as before.
 
-Both searches of a chain ask one thing: of the backups that start by a time, which ends last? For the full that is the
-newest that can serve, and for an incremental the longest step. With the backups in order of their ends, the answer is the
-last one that starts by then. The earliest start from each position onward never falls, so one array and a binary search
-answer it (`StartIndex`).
+**What still grows.** Each backup's manifest and summary stay in memory, as they do for any listing.
 
-An interval tree would answer more, such as all backups that overlap a window, but nothing asks that. It was not built.
-
-Whether a backup has a chain is now a search in the covered windows, and no chain is made. A round's replacements come from
-one more index for each level of round.
-
-## Numbers
-
-`bench/chains choose`, on three cores of a busy machine. Each figure is the first of two runs, in milliseconds, and
-includes building the index. Version 0.6.0 was given a tenth as many backups.
-
-| Collection | Question | 0.6.0, 25,000 backups | Now, 250,000 |
-|---|---|--:|--:|
-| A full every 25 | Restorable periods | 907 | 379 |
-| | The newest chain | 82 | 124 |
-| | Where a schedule stands | 11,465 | 381 to 684 |
-| | What to prune | | 268 |
-| One chain | Restorable periods | 895 | 111 |
-| | The newest chain | 719 | 179 |
-| | Where a schedule stands | 10,370 | 314 to 340 |
-| Only fulls | Restorable periods | 2,045 | 140 |
-| | Where a schedule stands | 31,221 | 554 to 640 |
-| Rounds, folded by 60 | What to fold | | 713 |
-
-Folding first took 1,467 ms. Half of that was the regular expression for a round's id, which is now parsed by hand.
-
-Verifying the 4,000 empty backups takes 6 s, with the command's start.
-
-## How it was checked
-
-The classes of 0.6.0 were run beside the new ones on 20,000 random collections, with two clusters, plain and encrypted
-backups, rounds and restores. All 5.5 million answers and refusals were equal. `ChainChoiceTest` keeps that comparison,
-against a plain search.
-
-## Left
-
-`backup delete` still makes two chains for each backup that stays, so its cost is the number of backups times the length
-of a chain.
+| Other option | Why not |
+|---|---|
+| Merge groups of backups into temporary files | It reads less, but puts an encrypted backup's rows on a serving node's disk, and needs room there |
+| Store such files in the collection | Restores and `verify` may have no right to write |
+| Refuse a chain that does not fit | The merge that would shorten it would be refused too |

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class LiveKeys implements VersionSource {
     private record Head(VersionView key, VersionSource backup) {}
 
-    /** The memory for fetched bytes, and where backups are opened. Besides, each holds a block of data and one of its catalog. */
+    /** The memory that it may use beside {@link ReadAheadShares#bytesOfOpen}, and where backups are opened. */
     record Fetching(long bytes, Executor executor) {}
 
     /** Keys that are all read as of one time. */
@@ -154,17 +154,37 @@ final class LiveKeys implements VersionSource {
     }
 
     private void open(Span span) {
-        Iterator<ReadAhead> shares =
-                ReadAheadShares.of(chain.backups(), fetching.bytes()).iterator();
-        List<VersionSource> readers = new ArrayList<>();
-        for (Manifest backup : chain.backups()) {
-            readers.add(new BackupReader(files, backup, span, shares.next(), fetching.executor()));
+        List<Manifest> backups = chain.backups();
+        int fulls = backups.getFirst().startsChain() ? 1 : 0;
+        long bytes = fetching.bytes();
+        long ifAllOpen = ReadAheadShares.leftIfAllAreOpen(backups.size(), bytes);
+        List<VersionSource> readers;
+        if (ifAllOpen >= bytes / 2) {
+            readers = readersOf(backups, span, ifAllOpen);
+        } else {
+            long ofFull = fulls * bytes / 4;
+            readers = readersOf(backups.subList(0, fulls), span, ofFull);
+            readers.add(new IncrementalsInPasses(
+                    files,
+                    backups.subList(fulls, backups.size()),
+                    span,
+                    asOf,
+                    new Fetching(bytes - ofFull, fetching.executor())));
         }
         // Only now, since this waits for each.
-        if (chain.backups().getFirst().kind() == Kind.FULL) {
+        if (backups.getFirst().kind() == Kind.FULL) {
             full = headOf(readers.removeFirst());
         }
         readers.forEach(this::enqueue);
+    }
+
+    private List<VersionSource> readersOf(List<Manifest> backups, Span span, long bytes) {
+        Iterator<ReadAhead> shares = ReadAheadShares.of(backups, bytes).iterator();
+        List<VersionSource> readers = new ArrayList<>();
+        for (Manifest backup : backups) {
+            readers.add(new BackupReader(files, backup, span, shares.next(), fetching.executor()));
+        }
+        return readers;
     }
 
     private void mergeNextKey() {

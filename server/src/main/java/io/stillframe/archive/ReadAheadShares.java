@@ -14,6 +14,11 @@ import java.util.List;
  * of the sizes. Memory first makes requests large, and only then early. See journal/chain-reader.md.
  */
 public final class ReadAheadShares {
+    /** So many may always be open at once. Any more are paid for out of the memory for fetched bytes. */
+    static final int OPEN_BACKUPS = 48;
+    /** An open backup holds a block and a part of its catalog. */
+    private static final long BYTES_PER_OPEN_BACKUP = 160 << 10;
+
     private static final long BYTES_LEAST = 4 << 20;
 
     /** Takes a file of the usual size in one request. */
@@ -35,6 +40,16 @@ public final class ReadAheadShares {
     /** As much as is of use for a large full and small incrementals. */
     public static long bytesWanted(int backups) {
         return 2 * (FETCH_BYTES_MAX + (backups - 1L) * FETCH_BYTES_MIN);
+    }
+
+    /** What a reader holds beside the memory that it is given. */
+    public static long bytesOfOpen(int backups) {
+        return Math.min(backups, OPEN_BACKUPS) * BYTES_PER_OPEN_BACKUP;
+    }
+
+    /** What would be left of these bytes for fetching. It may be negative. */
+    static long leftIfAllAreOpen(int backups, long bytes) {
+        return bytes - (backups * BYTES_PER_OPEN_BACKUP - bytesOfOpen(backups));
     }
 
     /** One for each of the backups, which together hold at most these bytes. */

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Gatherers;
 
 /** Cuts a span into slices of about equal size, from catalogs and indexes alone. No cut falls inside a group. */
 final class Slicer {
@@ -27,6 +29,7 @@ final class Slicer {
     private static final int CATALOGS_BYTES_MAX = 4 << 20;
 
     private static final int INDEXES_AHEAD = 64;
+    private static final int CELLS_PER_SLICE = 8;
 
     private static final long READ_SLICE_BYTES = 8 << 20;
 
@@ -59,13 +62,39 @@ final class Slicer {
 
     private static List<RestoreSlice> cut(
             DataFiles files, Chain chain, Span span, long sliceBytes, boolean mayOpenFiles, long weightBytesMin) {
+        Cuts cuts = new Cuts(span, sliceBytes);
+        KeyHistogram histogram = new KeyHistogram(sliceBytes / CELLS_PER_SLICE);
+        // Only the weights of backups that are open together come in key order.
+        ObjLongConsumer<Key> scale =
+                chain.backups().size() <= ReadAheadShares.OPEN_BACKUPS ? cuts::add : histogram::add;
+        chain.backups().stream()
+                .gather(Gatherers.windowFixed(ReadAheadShares.OPEN_BACKUPS))
+                .forEach(some -> weigh(
+                        files,
+                        chain,
+                        some,
+                        span,
+                        sliceBytes,
+                        mayOpenFiles,
+                        (key, bytes) -> scale.accept(key, Math.max(weightBytesMin, bytes))));
+        histogram.forEach(cuts::add);
+        return cuts.finish();
+    }
+
+    /** Gives the weights of some of the chain's backups, in key order. */
+    private static void weigh(
+            DataFiles files,
+            Chain chain,
+            List<Manifest> some,
+            Span span,
+            long sliceBytes,
+            boolean mayOpenFiles,
+            ObjLongConsumer<Key> action) {
         PriorityQueue<Weights> backups = new PriorityQueue<>(
                 Comparator.comparing(weights -> weights.pending.element().key()));
-        int catalogBytes = Math.min(
-                DataFiles.READ_AHEAD_BYTES_MAX,
-                CATALOGS_BYTES_MAX / chain.backups().size());
+        int catalogBytes = Math.min(DataFiles.READ_AHEAD_BYTES_MAX, CATALOGS_BYTES_MAX / some.size());
         List<Weights> opening = new ArrayList<>();
-        for (Manifest backup : chain.backups()) {
+        for (Manifest backup : some) {
             // One section of each small backup may add up to a slice, or the index of every one would be fetched.
             double grain =
                     Math.max(chain.shareOf(backup) / 2, 1.0 / (chain.backups().size() + 1));
@@ -77,23 +106,42 @@ final class Slicer {
         int sectionsAhead = mayOpenFiles ? Math.ceilDiv(INDEXES_AHEAD, opening.size()) : 1;
         opening.forEach(weights -> weights.weighAhead(sectionsAhead));
         opening.forEach(weights -> weights.enqueueIn(backups));
-        List<RestoreSlice> slices = new ArrayList<>();
-        Key start = span.start();
-        long bytes = 0;
         while (!backups.isEmpty()) {
             Weights backup = backups.remove();
             Weight weight = backup.pending.remove();
             backup.enqueueIn(backups);
-            Key cut = weight.key().group();
-            if (bytes > 0 && bytes + weight.bytes() / 2 >= sliceBytes && start.isBefore(cut) && span.endsAfter(cut)) {
+            action.accept(weight.key(), weight.bytes());
+        }
+    }
+
+    /** Makes slices of weights that come in key order. */
+    private static final class Cuts {
+        private final List<RestoreSlice> slices = new ArrayList<>();
+        private final Span span;
+        private final long sliceBytes;
+        private Key start;
+        private long bytes;
+
+        Cuts(Span span, long sliceBytes) {
+            this.span = span;
+            this.sliceBytes = sliceBytes;
+            start = span.start();
+        }
+
+        void add(Key key, long weight) {
+            Key cut = key.group();
+            if (bytes > 0 && bytes + weight / 2 >= sliceBytes && start.isBefore(cut) && span.endsAfter(cut)) {
                 slices.add(new RestoreSlice(new Span(start, cut), bytes));
                 start = cut;
                 bytes = 0;
             }
-            bytes += Math.max(weightBytesMin, weight.bytes());
+            bytes += weight;
         }
-        slices.add(new RestoreSlice(span.withStart(start), bytes));
-        return slices;
+
+        List<RestoreSlice> finish() {
+            slices.add(new RestoreSlice(span.withStart(start), bytes));
+            return slices;
+        }
     }
 
     /** One backup's weights in key order: one for each small section, and one for each block of a larger one. */

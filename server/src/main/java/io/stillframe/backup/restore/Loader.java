@@ -58,9 +58,6 @@ public final class Loader {
     /** It holds the stored rows that it compares too. */
     private static final long UNDOING_LANE_BYTES = 6 << 20;
 
-    /** A lane also holds a block and a part of the catalog of each backup in its chain. */
-    private static final long LANE_BYTES_PER_BACKUP = 160 << 10;
-
     /** So that the restores of a collection that hangs leave room for another's. */
     private static final double SHARE_OF_MEMORY = 0.75;
 
@@ -225,7 +222,7 @@ public final class Loader {
     }
 
     private static long fixedBytes(Work.FromCollection work) {
-        return LANE_BYTES + work.chain().size() * LANE_BYTES_PER_BACKUP;
+        return LANE_BYTES + ReadAheadShares.bytesOfOpen(work.chain().size());
     }
 
     private Worker fromCollection(
