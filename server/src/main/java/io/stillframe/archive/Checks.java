@@ -9,6 +9,7 @@ import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RecordedFingerprints;
+import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Set;
@@ -72,8 +73,30 @@ final class Checks {
                 backups -> new Prover(
                         new RecordedFingerprints(destination, keys),
                         chain -> archive.fingerprint(chain, Span.ALL, executor),
+                        this::expiredDuringRollbacks,
                         backups,
                         keys));
+    }
+
+    /** Of the keys that were live when a rollback began which still runs at the chain's time, and have expired since. */
+    private Fingerprint expiredDuringRollbacks(Chain chain) {
+        DataFiles files = new DataFiles(destination, keys);
+        LiveKeys.Fetching fetching =
+                new LiveKeys.Fetching(ReadAheadShares.bytesLeast(chain.backups().size()), files.fetcher());
+        Fingerprint.Builder expired = new Fingerprint.Builder();
+        for (RunningRestore restore :
+                inventory.manifests().restoresAt(chain.backups().getLast(), chain.asOf())) {
+            long before = restore.window().first() - 1;
+            new LiveKeys(
+                            files,
+                            chain,
+                            restore.span(),
+                            List.of(restore),
+                            fetching,
+                            version -> version.isLiveAt(before) && !version.isLiveAt(chain.asOf()))
+                    .forEachRemaining(expired::add);
+        }
+        return expired.build();
     }
 
     /** The plain backups from before encryption began. A later one may stand in for an encrypted one, and is left out. */

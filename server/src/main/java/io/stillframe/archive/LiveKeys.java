@@ -119,8 +119,9 @@ final class LiveKeys implements VersionSource {
         }
     }
 
+    /** Keys that a rollback keeps at their old values still reach their deadlines. */
     private boolean isLive(VersionView version) {
-        return version.isLiveAt(asOf);
+        return version.isLiveAt(chain.asOf());
     }
 
     private static List<Part> partsOf(Span span, long asOf, List<RunningRestore> restores) {

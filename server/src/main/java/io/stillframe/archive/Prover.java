@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Prover {
     private final RecordedFingerprints recorded;
     private final Function<Chain, Fingerprint> hasher;
+    private final Function<Chain, Fingerprint> expiredDuringRollbacks;
     private final RestorableTimes timeline;
     private final Map<String, Manifest> manifests = new HashMap<>();
     private final Map<String, BackupSummary> summaries = new HashMap<>();
@@ -37,10 +38,12 @@ final class Prover {
     Prover(
             RecordedFingerprints recorded,
             Function<Chain, Fingerprint> hasher,
+            Function<Chain, Fingerprint> expiredDuringRollbacks,
             Collection<Manifest> backups,
             Keyring keys) {
         this.recorded = recorded;
         this.hasher = hasher;
+        this.expiredDuringRollbacks = expiredDuringRollbacks;
         backups.forEach(backup -> {
             manifests.put(backup.id(), backup);
             summaries.put(backup.id(), BackupSummary.of(backup, keys));
@@ -69,20 +72,36 @@ final class Prover {
         Fingerprint held = earlier != null ? ofFulls.getOrDefault(backup, Fingerprint.EMPTY) : hasher.apply(own);
         List<Proof> proofs = new ArrayList<>();
         if (ofCluster != null) {
-            requireEqual(backup, held, ofCluster, "the cluster had");
+            if (!held.equals(ofCluster)
+                    && !countsExpiredKeys(ofCluster, held, own, onRead)
+                    && (earlier == null || !countsExpiredKeys(ofCluster, held, earlier, onRead))) {
+                throw mismatch(backup, held, ofCluster, "the cluster had");
+            }
             proofs.add(new Proof(backup.id(), held.hex(), held.keys(), Proof.Witness.CLUSTER));
         }
         if (earlier != null) {
             onRead.accept(earlier);
             String witness = "the backups from " + earlier.ids().getFirst() + " to "
                     + earlier.ids().getLast() + " give";
-            requireEqual(backup, held, hasher.apply(earlier), witness);
+            Fingerprint ofEarlier = hasher.apply(earlier);
+            if (!held.equals(ofEarlier)) {
+                throw mismatch(backup, held, ofEarlier, witness);
+            }
             // A merge that differs from its inputs is wrong. One that equals them has their errors too.
             if (!MergeId.isMerged(backup.id())) {
                 proofs.add(new Proof(backup.id(), held.hex(), held.keys(), Proof.Witness.EARLIER_BACKUPS));
             }
         }
         return proofs;
+    }
+
+    /** Version 0.7.0 also hashed the keys that expired during a rollback. A merged full leaves them to its inputs. */
+    private boolean countsExpiredKeys(Fingerprint ofCluster, Fingerprint held, Chain chain, Consumer<Chain> onRead) {
+        if (chain.backups().getLast().restoresAt(chain.asOf()).findAny().isEmpty()) {
+            return false;
+        }
+        onRead.accept(chain);
+        return held.plus(expiredDuringRollbacks.apply(chain)).equals(ofCluster);
     }
 
     private @Nullable Chain chainOf(Manifest backup) {
@@ -104,11 +123,9 @@ final class Prover {
                 : new Chain(route, route.ids().stream().map(manifests::get).toList());
     }
 
-    private static void requireEqual(Manifest backup, Fingerprint held, Fingerprint expected, String witness) {
-        if (!held.equals(expected)) {
-            throw ArchiveException.refused(
-                    "backup %s restores %d keys with the fingerprint %s, but %s %d with %s. Take a full backup, and keep these"
-                            .formatted(backup.id(), held.keys(), held.hex(), witness, expected.keys(), expected.hex()));
-        }
+    private static ArchiveException mismatch(Manifest backup, Fingerprint held, Fingerprint expected, String witness) {
+        return ArchiveException.refused(
+                "backup %s restores %d keys with the fingerprint %s, but %s %d with %s. Take a full backup, and keep these"
+                        .formatted(backup.id(), held.keys(), held.hex(), witness, expected.keys(), expected.hex()));
     }
 }

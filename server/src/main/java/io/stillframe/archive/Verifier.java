@@ -255,7 +255,8 @@ final class Verifier {
         checks.submit(() -> {
             try {
                 Fingerprint.Builder hash = new Fingerprint.Builder();
-                checkSection(backup, piece, section, hashed ? hash::add : _ -> {});
+                checkSection(
+                        backup, piece, section, hashed ? version -> hash.add(version.seenAt(backup.asOf())) : _ -> {});
                 return new Checked(backup, section, hash.build(), null);
             } catch (ArchiveException e) {
                 return new Checked(backup, section, Fingerprint.EMPTY, e);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.archive.format.Window;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.io.IOException;
@@ -14,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Deadlines in a collection. */
 class ExpiringKeysTest {
@@ -54,6 +59,23 @@ class ExpiringKeysTest {
     void onlyASectionWithADeadlineHasTheFormatThatEarlierReleasesRefuse() throws IOException {
         assertThat(formatOfSectionIn(History.full(10))).isEqualTo(1);
         assertThat(formatOfSectionIn(History.incremental(10, 20))).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"28, true", "27, false"})
+    void anEarlierReleasesFullAndFingerprintMayHaveJustTheKeysThatExpiredDuringARollback(
+            long hashedDeadline, boolean verifies) {
+        RunningRestore rollback = new RunningRestore(new Window(25, 30), Key.of("c"), true);
+        backUp(
+                new BackupSpec("during", History.CLUSTER, Kind.FULL, 0, 30, List.of(rollback)),
+                List.of(version("c", 21, 28)));
+        archive.recordFingerprint(
+                History.CLUSTER,
+                30,
+                new Fingerprint.Builder().add(version("c", 21, hashedDeadline)).build());
+
+        assertThat(History.restore(archive, 30L)).isEmpty();
+        assertThat(archive.verify(null, Runnable::run).problems()).hasSize(verifies ? 0 : 1);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.History;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -220,6 +221,30 @@ class ReplaceTest extends ClusterFixture {
         assertThat(List.of(dryRun.changes(), rollback.changes())).containsOnly(new KeyChanges(0, 0, 1));
         assertThat(cluster.await(() -> cluster.client.get(Key.of("s/renewed"))).isLive())
                 .isFalse();
+    }
+
+    @Test
+    void keysThatExpireWhileItRunsAreInNoLaterBackupOrFingerprint() {
+        Key brief = Key.of(TENANT + "brief");
+        cluster.await(() -> cluster.client.put(brief, new byte[1], Duration.ofSeconds(60)));
+        cluster.call(new JobCalls.PauseJob(startSlowly().job()));
+        long before = cluster.completed(cluster.startIncremental()).asOf();
+        pass(61);
+        long after = cluster.completed(cluster.startIncremental()).asOf();
+        JobInfo later = cluster.completed(cluster.startFull());
+        JobInfo hashed =
+                cluster.completed(cluster.call(new JobCalls.StartFingerprint(cluster.newRequestId(), later.asOf())));
+
+        assertThat(History.restore(archive, before)).extracting(Version::key).contains(brief);
+        assertThat(History.restore(archive, after)).extracting(Version::key).doesNotContain(brief);
+        assertThat(archive.dump(later.id()))
+                .toIterable()
+                .containsExactlyElementsOf(History.restore(archive, after))
+                .hasSize(Math.toIntExact(later.versions()));
+        assertThat(hashed.fingerprint())
+                .isEqualTo(archive.fingerprint(archive.chain(after), Span.ALL, Runnable::run)
+                        .hex());
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.stillframe.environment.Courtesy;
 import io.stillframe.flow.Reservation;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
+import io.stillframe.protocol.Version;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class Batch implements AutoCloseable {
 
     private final Sink sink;
     private final Reservation memory;
+    private final long expiredBy;
     private final long fileBytes;
     private final long openedAtNanos;
 
@@ -39,8 +41,10 @@ final class Batch implements AutoCloseable {
     private CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
     private Totals totals = Totals.NONE;
 
-    Batch(Sink sink, Reservation memory, long nowNanos) {
+    /** It leaves out the versions that have expired by that time, unless it is 0. */
+    Batch(Sink sink, long expiredBy, Reservation memory, long nowNanos) {
         this.sink = sink;
+        this.expiredBy = expiredBy;
         this.memory = memory;
         this.fileBytes = memory.bytes() / MEMORY_PER_FILE_BYTE;
         this.openedAtNanos = nowNanos;
@@ -52,6 +56,18 @@ final class Batch implements AutoCloseable {
             beginPage(pageStart);
         }
         Courtesy.giveWay();
+        if (expiredBy == 0 || !pack.hasDeadlines()) {
+            keep(pack);
+            return;
+        }
+        pack.forEach(version -> {
+            if (!Version.hasExpired(version.expires(), expiredBy)) {
+                keep(Pack.of(version));
+            }
+        });
+    }
+
+    private void keep(Pack pack) {
         sink.add(pack);
         totals = totals.plus(new Totals(pack.versions(), pack.logicalBytes(), 0, 0));
     }

@@ -36,6 +36,7 @@ final class ExportWorker implements Worker {
     private final Exporter node;
     private final Assignment assignment;
     private final Selection selection;
+    private final long expiredBy;
     private final Uploads uploads;
     private final Runnable onStop;
     private final List<Lane> lanes = new ArrayList<>();
@@ -50,12 +51,14 @@ final class ExportWorker implements Worker {
             Exporter node,
             Assignment assignment,
             Selection selection,
+            long expiredBy,
             Uploads uploads,
             CompletableFuture<Supplier<Sink>> readySinks,
             Runnable onStop) {
         this.node = node;
         this.assignment = assignment;
         this.selection = selection;
+        this.expiredBy = expiredBy;
         this.uploads = uploads;
         this.onStop = onStop;
         this.startedAtNanos = node.loop().nanoTime();
@@ -182,7 +185,7 @@ final class ExportWorker implements Worker {
         Reservation memory = node.tryReserve(this, uploads, uploads.fileBytes() * Batch.MEMORY_PER_FILE_BYTE);
         return memory == null
                 ? null
-                : new Batch(sinks.get(), memory, node.loop().nanoTime());
+                : new Batch(sinks.get(), expiredBy, memory, node.loop().nanoTime());
     }
 
     /** Stores the batch, and reports it only once it is durable and confirmed. False if too many are being stored already. */

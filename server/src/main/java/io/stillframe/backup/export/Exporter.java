@@ -82,6 +82,7 @@ public final class Exporter {
                 this,
                 assignment,
                 Selection.stateAt(hash.asOf()),
+                hash.expiredBy(),
                 uploadsTo(new Blocking(archives.threads(), NO_COLLECTION)),
                 sinks,
                 () -> {}));
@@ -164,7 +165,7 @@ public final class Exporter {
     private Worker start(
             Work.Export export, Assignment assignment, CompletableFuture<Supplier<Sink>> sinks, Runnable onStop) {
         Uploads uploads = uploadsTo(archives.blocking(export.location()));
-        return add(new ExportWorker(this, assignment, export.selection(), uploads, sinks, onStop));
+        return add(new ExportWorker(this, assignment, export.selection(), export.expiredBy(), uploads, sinks, onStop));
     }
 
     private CompletableFuture<Supplier<Sink>> sinksFor(Work.Export export, CompletableFuture<Archive> opened) {

@@ -146,7 +146,11 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     private CompletableFuture<Job> export(Job job, PhaseRun run) {
         CompletableFuture<Job> next = run.read(
                         times.portions(job.backup().selection()),
-                        versions -> new Work.Export(job.order().collection(), job.name(), versions))
+                        versions -> new Work.Export(
+                                job.order().collection(),
+                                job.name(),
+                                versions,
+                                Portion.expiredBy(job.backup().selection(), versions, term)))
                 .thenApply(outcome -> job.with(outcome).in(Phase.FINISHING));
         failOnceDeleted(job, run, next);
         return next;

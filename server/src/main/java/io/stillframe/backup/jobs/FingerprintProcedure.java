@@ -19,12 +19,16 @@ record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implemen
                         .thenApply(now -> job.with(new FingerprintPlan(times.choose(job.order(), now)))
                                 .in(Phase.WORKING));
             case WORKING ->
-                run.read(times.portions(Selection.stateAt(job.asOf())), state -> new Work.Hash(state.to()))
+                hash(Selection.stateAt(job.asOf()), run)
                         .thenCompose(done -> record(job, run).thenApply(_ -> done))
                         .thenApply(done -> job.with(new Outcome(done.state(), done.at(), done.totals(), null, sum(job)))
                                 .in(Phase.ENDED));
             default -> throw Invariants.broken("a fingerprint is never " + job.phase());
         };
+    }
+
+    private CompletableFuture<Outcome> hash(Selection state, PhaseRun run) {
+        return run.read(times.portions(state), read -> new Work.Hash(read.to(), Portion.expiredBy(state, read, term)));
     }
 
     private CompletableFuture<Void> record(Job job, PhaseRun run) {

@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.environment.Release;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -33,6 +34,15 @@ public record Portion(Span span, @Nullable Selection selection) {
             portions.add(new Portion(span, selectionAt(start, wanted, restores)));
         }
         return portions;
+    }
+
+    /**
+     * A state is read from before a running rollback, but its deadlines count at its own time. Gives that time, or 0 if the
+     * selection says all. A node of version 0.7.0 would ignore it.
+     */
+    static long expiredBy(Selection wanted, Selection read, Term term) {
+        boolean isState = wanted.equals(Selection.stateAt(wanted.to()));
+        return isState && read.to() < wanted.to() && term.cluster().hasReached(Release.V0_7_1) ? wanted.to() : 0;
     }
 
     private static @Nullable Selection selectionAt(Key key, Selection wanted, List<RunningRestore> restores) {

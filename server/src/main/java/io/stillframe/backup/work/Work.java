@@ -13,11 +13,15 @@ public sealed interface Work {
         List<String> chain();
     }
 
-    /** Writes the selected versions to files of a backup. */
-    record Export(Location location, String backupId, Selection selection) implements Work {}
+    /** Writes the selected versions to files of a backup, less those that have expired by a time, unless that is 0. */
+    record Export(Location location, String backupId, Selection selection, long expiredBy) implements Work {
+        public Export(Location location, String backupId, Selection selection) {
+            this(location, backupId, selection, 0);
+        }
+    }
 
-    /** Hashes the keys and values at a timestamp. */
-    record Hash(long asOf) implements Work {}
+    /** Hashes the keys and values at a timestamp, less those that have expired by a later one, unless that is 0. */
+    record Hash(long asOf, long expiredBy) implements Work {}
 
     /** Writes the state of a chain of backups behind a fence. */
     record Load(

@@ -116,7 +116,7 @@ class WideDispatchTest implements ExtentDispatcher.Listener {
             default -> throw new AssertionError(method);
         });
         List<Extent> all = List.of(Extent.of(Span.ALL));
-        new ExtentDispatcher(cluster, leader, 1, new Work.Hash(1), all, new AtomicLong()::incrementAndGet, this);
+        new ExtentDispatcher(cluster, leader, 1, new Work.Hash(1, 0), all, new AtomicLong()::incrementAndGet, this);
     }
 
     private Route route(Key key) {
