@@ -3,7 +3,10 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.meta.NodeStatus;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
 import io.stillframe.sim.SimDisk;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +18,11 @@ class FullDiskTest extends ClusterFixture {
     @Test
     void deletedKeysLeaveAFullDiskOnceTheyExpire() {
         cluster.set("history.retention", "2s");
-        cluster.load(KEYS, 2000);
+        // One write makes few runs. With many, an ordinary compaction could collect the deletes on its way.
+        List<Step> puts = IntStream.range(0, KEYS)
+                .mapToObj(number -> Step.put(TestCluster.key(number), new byte[2000]))
+                .toList();
+        cluster.await(() -> cluster.client.write(new Write(List.of(), puts, false)));
         pass(10);
         cluster.write(
                 IntStream.range(0, DELETED)
