@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
@@ -250,6 +251,26 @@ class CompletedRestoreInRepairTest {
     }
 
     @Test
+    void aPeriodThatIsSavedAgainStillHidesTheRowsOfAForgottenRestore() {
+        form();
+        schedule();
+        Stream.of(1, 4).forEach(id -> node(id).cutPower());
+        JobInfo restore = startSlowRestore();
+        long middle = node(5).ranges().now();
+        cluster.hurry(restore);
+        awaitBackup();
+        long lostAt = node(5).ranges().now();
+
+        repairFromBackupsOnNodes1And4();
+
+        cluster.until(
+                Admin.GetStatus::new,
+                _ -> archive.list().stream()
+                        .anyMatch(backup -> backup.firstRestorable() < middle && backup.asOf() > lostAt));
+        assertThat(archive.liveKeys(archive.chain(middle), Span.ALL).hasNext()).isFalse();
+    }
+
+    @Test
     void itNamesOneThatOnlyAnotherRangeSawEnd() {
         form();
         cluster.splitEvery(KEYS, KEYS / 2);
@@ -270,6 +291,22 @@ class CompletedRestoreInRepairTest {
 
         assertThat(cluster.contents()).hasSize(KEYS / 2);
         assertThat(report.restores()).containsExactly(new CutRestore(restore.job(), key(KEYS / 2), Key.EMPTY));
+    }
+
+    @Test
+    void itNamesOneThatNoRemainingReplicaSaw() {
+        form();
+        pass(2);
+        Stream.of(1, 4).forEach(id -> node(id).cutPower());
+        cluster.completed(cluster.startReplace(full, "key/"));
+        Stream.of(2, 3, 5, 6).forEach(id -> node(id).cutPower());
+        Stream.of(1, 4).forEach(id -> node(id).start());
+
+        List<CutRestore> named = repair(2, 3, 5, 6).restores();
+
+        KnownIssue.expectedToFail(
+                "the named restores",
+                () -> assertThat(named).as("the named restores").isNotEmpty());
     }
 
     /** The destination stays down. */

@@ -401,6 +401,67 @@ class RepairTest {
         return node(id).process().machine();
     }
 
+    @Test
+    void neitherANewScheduleNorItsStandbyGoesOnFromABackupWithLostWrites() {
+        long withLostWrite = repairBehindABackup();
+        TestCluster standby = new TestCluster(simulator, "b", 3, destination);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+
+        schedule();
+        pass(10);
+
+        assertThat(archive.list())
+                .noneMatch(backup -> backup.firstRestorable() <= withLostWrite + 1 && backup.asOf() > withLostWrite);
+        standby.call(new JobCalls.PromoteJob(following.job(), false));
+        standby.completed(following);
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aNewScheduleTakesAFullAndThenIncrementalsAfterABackupWithLostWrites() {
+        long withLostWrite = repairBehindABackup();
+
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, URI, null, "0 0 29 2 *", "*/5 * * * * *", 0, false, false, Pace.USUAL, false));
+        pass(30);
+
+        assertThat(archive.list())
+                .filteredOn(backup -> backup.asOf() > withLostWrite)
+                .extracting(BackupSummary::startsChain)
+                .startsWith(true, false, false);
+        assertThat(saved()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aFullWithHistoryDoesNotHideTheBackupWithTheLostWrites() {
+        long withLostWrite = repairBehindABackup();
+
+        cluster.completed(cluster.call(
+                new JobCalls.CreateBackup(cluster.newRequestId(), URI, null, false, JobCalls.NEWEST, true)));
+
+        assertThat(archive.liveKeys(archive.chain(withLostWrite), Span.ALL)
+                        .next()
+                        .value())
+                .hasSize(33);
+        assertThat(saved()).isEqualTo(cluster.contents());
+    }
+
+    /** Gives the time of a backup by hand that has a write of the first key, which the repair loses. */
+    private long repairBehindABackup() {
+        form(3);
+        cluster.completed(cluster.startFull());
+        pass(3);
+        node(3).cutPower();
+        pass(3);
+        cluster.write(List.of(key(0)), 33);
+        long asOf = cluster.completed(cluster.startIncremental()).asOf();
+        destroy(1, 2);
+        node(3).start();
+        repair(usual());
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(100);
+        return asOf;
+    }
+
     /** With seven nodes, the first key is on the last three. */
     private void form(int nodes) {
         cluster = new TestCluster(simulator, "a", nodes, destination);

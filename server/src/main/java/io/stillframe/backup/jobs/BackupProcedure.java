@@ -55,7 +55,11 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** The history that a backup can start in: all that is retained, and what its schedule holds of that, or 0. */
-    private record Retained(long oldest, long heldFrom) {}
+    private record Retained(long oldest, long heldFrom, LostWindows.Snapshot lost) {
+        long firstStartIn(Archive archive, String clusterId) {
+            return lost.firstStartIn(archive, clusterId, oldest);
+        }
+    }
 
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
@@ -89,7 +93,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
-        Retained retained = new Retained(oldest, schedules.heldFrom(schedule));
+        Retained retained = new Retained(oldest, schedules.heldFrom(schedule), times.windows.snapshot());
         boolean waitedEnough = run.outage().hasLasted(MANIFESTS_PATIENCE);
         return term.archives()
                 .call(location, archive -> {
@@ -204,7 +208,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
             return 0;
         }
         try {
-            Cover cover = archive.coverage().cover(term.cluster().clusterId(), retained.oldest(), retained.heldFrom());
+            String clusterId = term.cluster().clusterId();
+            Cover cover =
+                    archive.coverage().cover(clusterId, retained.firstStartIn(archive, clusterId), retained.heldFrom());
             return cover.followable() ? 0 : cover.unsavedAfter();
         } catch (ArchiveException failure) {
             if (!waitedEnough || Trouble.of(failure).fatal()) {
@@ -219,7 +225,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         String clusterId = term.cluster().clusterId();
         return job.order().schedule() == Order.BY_OPERATOR
                 ? archive.coverage().parentForIncremental(clusterId).asOf()
-                : archive.coverage().startForSchedule(clusterId, retained.oldest(), retained.heldFrom());
+                : archive.coverage()
+                        .startForSchedule(clusterId, retained.firstStartIn(archive, clusterId), retained.heldFrom());
     }
 
     private BackupPlan plan(Job job, Start found, long now) {
@@ -227,7 +234,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         long asOf = times.choose(job.order(), now);
         long oldest = times.firstUsable(term.leader().gcThreshold());
         if (job.order().withHistory()) {
-            return found.plan(Kind.FULL_WITH_HISTORY, Math.min(Math.max(oldest, times.historyStart()), asOf), asOf);
+            long wholeSince = Math.max(times.historyStart(), times.windows.wholeSince(asOf));
+            return found.plan(Kind.FULL_WITH_HISTORY, Math.min(Math.max(oldest, wholeSince), asOf), asOf);
         }
         if (job.kind() == JobKind.FULL) {
             return start > 0 && oldest <= start && start < asOf

@@ -1,11 +1,21 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.archive.format.Window;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The periods in which repaired ranges may have lost writes. No backup that this cluster completes ends inside one. So a
@@ -15,6 +25,9 @@ public final class LostWindows {
 
     public static final long OPEN = Long.MAX_VALUE;
 
+    /** The table of the ranges that repairs have made. */
+    public static final String REBUILDS = "rebuilds.1";
+
     /**
      * One period, without its start.
      *
@@ -22,11 +35,72 @@ public final class LostWindows {
      */
     record Row(long after, long until, long historyFrom) {}
 
+    /** The part of a row of {@link #REBUILDS} that says which restores the repair found in the backups. */
+    record Rebuilt(Noted supply) {}
+
+    record Noted(List<RunningRestore> restores) {}
+
+    /** The periods as they were at one time. Any thread may call. */
+    public record Snapshot(List<Window> windows) {
+        /**
+         * The first time from {@code oldest} on at which a new backup in the collection may start. One that started at or
+         * before a backup with lost writes would lead on from it, for restores or for standbys.
+         */
+        public long firstStartIn(Archive archive, String clusterId, long oldest) {
+            if (windows.stream().allMatch(window -> window.last() < oldest)) {
+                return oldest;
+            }
+            return archive.coverage().recentContents(clusterId, oldest).backups().stream()
+                    .filter(backup -> backup.clusterId().equals(clusterId)
+                            && windows.stream().anyMatch(window -> window.contains(backup.asOf())))
+                    .mapToLong(backup -> backup.asOf() + 1)
+                    .reduce(oldest, Math::max);
+        }
+    }
+
     private final MetaTable<Row> table;
+    private final SortedMap<Long, Map<Span, RunningRestore>> restoresByStart = new TreeMap<>();
     private boolean planning;
 
     LostWindows(MetaLeader leader) {
         table = leader.table("lost-windows.1", Row.class);
+        // Jobs resume before the repairs' own part of the leader starts.
+        leader.table(REBUILDS, Rebuilt.class)
+                .rows()
+                .values()
+                .forEach(row -> noteRestores(row.supply().restores()));
+    }
+
+    public Snapshot snapshot() {
+        return new Snapshot(table.rows().values().stream()
+                .filter(row -> row.after() < row.until())
+                .map(row -> new Window(row.after() + 1, row.until()))
+                .toList());
+    }
+
+    /** Takes in the restores of the backups that a repair uses. No job may be left to tell later backups of them. */
+    public void noteRestores(List<RunningRestore> noted) {
+        for (RunningRestore restore : noted) {
+            restoresByStart
+                    .computeIfAbsent(restore.window().first(), _ -> new LinkedHashMap<>())
+                    .merge(
+                            restore.span(),
+                            restore,
+                            (one, other) -> one.window().last() < other.window().last() ? other : one);
+        }
+    }
+
+    Stream<RunningRestore> notedRestores() {
+        return restoresByStart.values().stream().flatMap(bySpan -> bySpan.values().stream());
+    }
+
+    /** The start of the history that leads to the time without passing through a period, or 0. */
+    long wholeSince(long asOf) {
+        return snapshot().windows().stream()
+                .filter(window -> window.last() < asOf)
+                .mapToLong(window -> window.last() + 1)
+                .max()
+                .orElse(0);
     }
 
     /** Whether a repair is under way, beside which no backup may begin. */

@@ -108,6 +108,12 @@ public final class ReadTimes {
                         new Window(window.first(), Math.min(window.last(), to)), span, job.replacesBesideBackups()));
             }
         }
+        forgottenRestores(from, to)
+                .forEach(noted -> restores.add(new RunningRestore(
+                        new Window(
+                                noted.window().first(), Math.min(noted.window().last(), to)),
+                        noted.span(),
+                        noted.replaces())));
         return restores;
     }
 
@@ -153,10 +159,23 @@ public final class ReadTimes {
     }
 
     private Stream<Window> replacementsAt(long timestamp) {
-        return store.all().stream()
-                .filter(Job::replacesBesideBackups)
-                .map(Job::restoreWindow)
-                .filter(window -> window != null && window.contains(timestamp));
+        return Stream.concat(
+                store.all().stream()
+                        .filter(Job::replacesBesideBackups)
+                        .map(Job::restoreWindow)
+                        .filter(window -> window != null && window.contains(timestamp)),
+                forgottenRestores(timestamp, timestamp)
+                        .filter(RunningRestore::replaces)
+                        .map(RunningRestore::window));
+    }
+
+    /** Those of the period that a repair has found in the backups, and that no job's row describes. */
+    private Stream<RunningRestore> forgottenRestores(long from, long to) {
+        return windows.notedRestores()
+                .filter(noted -> noted.window().first() <= to && noted.window().last() >= from)
+                .filter(noted -> store.all().stream()
+                        .flatMap(job -> Stream.ofNullable(windowOf(job)))
+                        .noneMatch(window -> window.first() == noted.window().first()));
     }
 
     private @Nullable Job restoreInTheWayAt(long asOf) {

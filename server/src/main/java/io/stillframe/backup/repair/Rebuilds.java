@@ -50,7 +50,7 @@ final class Rebuilds {
     Rebuilds(Term term, SchedulesInRepair schedules, long refoundedAt) {
         this.term = term;
         this.schedules = schedules;
-        table = term.leader().table("rebuilds.1", Rebuild.class);
+        table = term.leader().table(LostWindows.REBUILDS, Rebuild.class);
         this.refoundedAt = refoundedAt;
         term.leader().repeat(TICK, this::advance);
         term.leader().repeat(TICK, this::forgetOld);
@@ -97,6 +97,7 @@ final class Rebuilds {
                             until,
                             row.historyFrom(),
                             changes.put(table, row.key(), row.namingRestores(schedules.jobs())));
+            schedules.jobs().windows().noteRestores(row.supply().restores());
             setbacks.remove(row.key());
         }
         schedules.unchainBefore(

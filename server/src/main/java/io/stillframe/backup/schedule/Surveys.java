@@ -11,6 +11,8 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.JobsInRepair;
+import io.stillframe.backup.jobs.LostWindows;
 import io.stillframe.backup.jobs.Order;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
@@ -80,8 +82,9 @@ final class Surveys {
         long oldest = coordinator.times().firstUsable(term.leader().gcThreshold());
         long saved = store.reachOf(schedule).saved();
         ManifestScrub last = scrubs.computeIfAbsent(id, _ -> new ManifestScrub(anyTimeOf(schedule), List.of()));
+        LostWindows.Snapshot lost = new JobsInRepair(coordinator).windows().snapshot();
         term.archives()
-                .call(schedule.location(), archive -> survey(archive, schedule, clusterId, oldest, last))
+                .call(schedule.location(), archive -> survey(archive, schedule, clusterId, oldest, lost, last))
                 .thenAccept(findings -> adopt(schedule, saved, findings))
                 .exceptionallyCompose(failure -> {
                     // A refusal lasts, and the next run will report it.
@@ -140,7 +143,12 @@ final class Surveys {
 
     /** Runs on a worker. */
     private static Findings survey(
-            Archive archive, Schedule schedule, String clusterId, long oldestRetained, ManifestScrub last) {
+            Archive archive,
+            Schedule schedule,
+            String clusterId,
+            long oldestRetained,
+            LostWindows.Snapshot lost,
+            ManifestScrub last) {
         Location location = schedule.location();
         String id = archive.ownership().collectionId();
         // A lost identity is written again with a new id. The schedule's own backup shows that it is the same
@@ -163,7 +171,8 @@ final class Surveys {
             return new Findings(location, null, last);
         }
         archive.ownership().requireMayWrite(clusterId);
-        Cover cover = archive.coverage().cover(clusterId, oldestRetained, schedule.heldFrom());
+        long firstStart = lost.firstStartIn(archive, clusterId, oldestRetained);
+        Cover cover = archive.coverage().cover(clusterId, firstStart, schedule.heldFrom());
         // A share that went away meanwhile would look like a collection without backups.
         DestinationCheck.requireCollection(archive, location);
         return new Findings(
