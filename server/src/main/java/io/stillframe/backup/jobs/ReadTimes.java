@@ -135,8 +135,8 @@ public final class ReadTimes {
     /** When this cluster's history starts, unless a window from time 0 says so. A restore's row is kept for as long as earlier times are retained. */
     long historyStart() {
         return store.all().stream()
-                .filter(job ->
-                        provenance.beginsHistory(job) && windowOf(job) instanceof Window closed && closed.first() > 0)
+                .filter(job -> provenance.beginsHistory(job)
+                        && Stream.ofNullable(windowOf(job)).anyMatch(closed -> closed.first() > 0))
                 .mapToLong(job -> job.restore().visibleAt().orElse(0))
                 .reduce(provenance.foundedAt(), Math::max);
     }
