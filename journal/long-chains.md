@@ -9,7 +9,7 @@ A full table drops its last keys, and the next pass starts there. A pass skips t
 Without that, keys that rise with time would have every backup opened in every pass.
 
 Cutting a chain into slices opened every catalog. It now reads 48 at a time, into a histogram whose size goes by the number of slices.
-Joining its cells by size alone put 65% of the bytes in the first half of the keys, so it keeps at least a thousand.
+Joining its cells by size alone put 65% of the bytes in the first half of the keys, so it keeps at least 512.
 
 **Cost.** Where writes are spread over all keys, each pass opens every incremental again, for about 5 MiB of changed rows with the
 least memory. A larger heap makes a restore's or a command's table larger. Chains of up to 48 backups are read as before.

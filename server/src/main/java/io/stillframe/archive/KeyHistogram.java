@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
 
 /** About how many bytes start at which keys. It takes them in any order, and joins small neighbours to stay small. */
 final class KeyHistogram {
-    private static final int CELLS_MIN = 4096;
+    private static final int CELLS_MIN = 2048;
 
     private final NavigableMap<Key, Long> cells = new TreeMap<>();
     private final long cellBytes;
