@@ -43,7 +43,7 @@ public final class Fences {
         }
 
         boolean hides(long asOf, long reader) {
-            boolean applies = job == FenceToken.GATE || job == FenceToken.SUCCESSION
+            boolean applies = (job == FenceToken.GATE || job == FenceToken.SUCCESSION)
                     ? reader == Request.NO_JOB
                     : !FenceToken.isSameJob(job, reader);
             return applies
