@@ -3,6 +3,7 @@ package io.stillframe.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.environment.Environment;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindLeaders;
@@ -23,6 +24,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
+import io.stillframe.sim.Proxies;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -244,7 +247,12 @@ final class ModelCluster {
         SimProcess process =
                 simulator.newMachine(address.substring(0, address.indexOf(':'))).start();
         nodes.put(id, process);
-        RpcServer server = new RpcServer(process, new Identity(id))
+        // The model issues no permits, so their issuer takes nothing from the seed that chooses the network's delays.
+        Environment environment = Proxies.proxy(
+                Environment.class,
+                (_, method, with) ->
+                        method.getName().equals("newRandom") ? new Random(id) : Proxies.forward(process, method, with));
+        RpcServer server = new RpcServer(environment, new Identity(id))
                 .onRequest((request, reply) -> {
                     received.add(request);
                     interceptor.serve(id, request, reply);
