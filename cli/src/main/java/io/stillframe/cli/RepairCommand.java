@@ -7,6 +7,7 @@ import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,7 +101,7 @@ final class RepairCommand extends ClusterAction {
     private RepairReport carryOut(RepairRanges request) throws InterruptedException {
         String told = null;
         while (true) {
-            RepairReport report = cluster().callAnyNode(request);
+            RepairReport report = step(request);
             if (report.waitingFor() == null) {
                 return report;
             }
@@ -110,6 +111,15 @@ final class RepairCommand extends ClusterAction {
                         + told + ".");
             }
             Thread.sleep(PAUSE);
+        }
+    }
+
+    /** A step asks many nodes. If one fails it, the others may already have shut the lost nodes out. */
+    private RepairReport step(RepairRanges request) {
+        try {
+            return cluster().callAnyNode(request);
+        } catch (StillframeException e) {
+            throw request.inDoubt(e.getMessage());
         }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.meta.Admin;
 import io.stillframe.net.Connection.Role;
@@ -14,6 +16,8 @@ import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -27,11 +31,12 @@ class RemoteTest {
     private final NettyEnvironment environment = NettyEnvironment.forClient(null);
     private final RpcServer node = new RpcServer(environment, Self.OPERATOR);
     private final AtomicInteger looksUntilServing = new AtomicInteger();
+    private String address;
     private Remote remote;
 
     @BeforeEach
     void start() throws IOException {
-        String address = "127.0.0.1:" + ProcessCluster.freePort();
+        address = "127.0.0.1:" + ProcessCluster.freePort();
         node.onCall(
                 Admin.Describe.class,
                 Role.READ,
@@ -73,5 +78,26 @@ class RemoteTest {
 
         assertThatThrownBy(() -> remote.call(new Admin.ListNodes()))
                 .hasMessageContainingAll("no node serves", "stays in effect");
+    }
+
+    /** The first step bans the lost nodes on each survivor, and fails if one of those does not answer. */
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aRepairIsInDoubtIfItFailsAfterItsPlan(boolean planned) {
+        RepairReport plan = new RepairReport(List.of(2), List.of(), List.of(), List.of(), List.of(), 0, "its start");
+        node.onCall(
+                RepairRanges.class,
+                Role.ADMIN,
+                call -> call.dryRun() && planned
+                        ? completedFuture(plan)
+                        : Futures.failed(ErrorCode.ERR, "node 3 does not answer"));
+        String[] words = {"range", "repair", "--lost", "2", "--addr", address};
+        StringWriter err = new StringWriter();
+
+        int status = Main.parserFor(words).setErr(new PrintWriter(err)).execute(words);
+
+        assertThat(status).isOne();
+        assertThat(err.toString()).contains("node 3 does not answer");
+        assertThat(err.toString().contains("may or may not")).as(err.toString()).isEqualTo(planned);
     }
 }

@@ -47,7 +47,7 @@ public final class RepairCalls {
 
         @Override
         public String doubt() {
-            return "the repair may be partly done, so run the same command again";
+            return "a step of the repair may or may not have taken effect, so run the same command again";
         }
 
         public RepairRanges withDryRun(boolean only) {
