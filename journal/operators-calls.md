@@ -21,7 +21,7 @@ A receipt without a reply means that a change of leader interrupted the work. It
 since each handler is safe to repeat at once. Otherwise the answer is `UNKNOWN`. So is a refusal of the second run.
 
 Commands on one subject take turns. Otherwise a `schedule resume` that waits for a slow bucket could take effect after the next `schedule pause`.
-Commands on ranges do not, since one may take an hour.
+Commands on ranges do not, since one may take an hour. If a permit expires before its turn comes, the sender must ask again.
 
 ## Options that were rejected
 

@@ -41,6 +41,9 @@ public final class Decider {
     /** The work behind a longer reply counts as interrupted. */
     private static final int REPLY_BYTES_MAX = 8 << 10;
 
+    private static final Outcome LATE =
+            Outcome.refused(ErrorCode.ISSUED_TOO_LONG_AGO, "this copy of the call came late, and did nothing");
+
     /**
      * Says that a directive has begun.
      *
@@ -106,8 +109,7 @@ public final class Decider {
             return completedFuture(earlier.outcome());
         }
         if (!fresh) {
-            return completedFuture(
-                    Outcome.refused(ErrorCode.ISSUED_TOO_LONG_AGO, "this copy of the call came late, and did nothing"));
+            return completedFuture(LATE);
         }
         if (earlier == null ? mayBeForgotten(attempt) : earlier.overtaken()) {
             return completedFuture(
@@ -118,7 +120,8 @@ public final class Decider {
         CompletableFuture<Void> begun = resumed ? CompletableFuture.allOf() : begin(id, attempt);
         running.put(id, result);
         // Some effects, such as a split, are not in the book's log, so they wait for the receipt.
-        begun.thenCompose(_ -> work.run(resumed))
+        // The sender may have left during that wait, or the one for its turn.
+        begun.thenCompose(_ -> hasExpired(attempt.permit()) ? completedFuture(LATE) : work.run(resumed))
                 .thenApply(outcome -> end(id, outcome, resumed))
                 .whenComplete((_, _) -> stop(id))
                 .whenComplete(Futures.into(result));

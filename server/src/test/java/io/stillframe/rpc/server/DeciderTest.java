@@ -94,6 +94,20 @@ class DeciderTest {
     }
 
     @Test
+    void aCommandWhoseTurnComesTooLateRunsOnlyIfItsSenderAsksAgain() {
+        CompletableFuture<Outcome> slow = new CompletableFuture<>();
+        decider.run(attempt("a"), _ -> slow);
+        RunOnce queued = attempt("a");
+        CompletableFuture<Outcome> answer = decider.run(queued, _ -> completedFuture(DONE));
+        nowNanos += Decider.PERMIT_LIFE.plusSeconds(1).toNanos();
+        slow.complete(REFUSED);
+
+        assertThat(answer.resultNow().refusal()).isEqualTo(ErrorCode.ISSUED_TOO_LONG_AGO);
+        assertThat(run(repeat(queued), DONE)).isEqualTo(DONE);
+        assertThat(runs).isOne();
+    }
+
+    @Test
     void aCommandWhoseReceiptIsGoneDoesNotRunAgain() {
         RunOnce first = attempt("a");
         run(first, DONE);
