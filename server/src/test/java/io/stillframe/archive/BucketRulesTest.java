@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MockS3;
 import io.stillframe.archive.format.BackupSpec;
@@ -90,6 +91,26 @@ class BucketRulesTest {
         store.rule = _ -> false;
         History.prune(archive, History.CLUSTER, 300);
         assertThat(archive.list()).extracting(BackupSummary::id).containsExactly("full-200");
+    }
+
+    @Test
+    void aLegalHoldOnOneFullLetsLaterBackupsBePruned() {
+        store.rule = request -> {
+            if (request.is("HEAD")) {
+                return request.with("x-amz-version-id", "v1").answer(200, "");
+            }
+            if (request.query().containsKey("legal-hold") && request.key().contains("full-50")) {
+                return request.answer(200, "<LegalHold><Status>ON</Status></LegalHold>");
+            }
+            return (request.query().containsKey("retention") || request.query().containsKey("legal-hold"))
+                    && request.refuse(404, "NoSuchObjectLockConfiguration");
+        };
+
+        History.prune(archive, History.CLUSTER, 300);
+
+        List<String> left = archive.list().stream().map(BackupSummary::id).toList();
+        assertThat(left).contains("full-50", "full-200");
+        KnownIssue.expectedToFail("full-100", () -> assertThat(left).hasSize(2));
     }
 
     @Test

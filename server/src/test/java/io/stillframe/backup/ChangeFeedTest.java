@@ -236,6 +236,50 @@ class ChangeFeedTest extends ClusterFixture {
         KnownIssue.expectedToFail("starts at", () -> assertThat(failure).isNull());
     }
 
+    @Test
+    void aFeedTakesTurnsWithABackupWhosePagesTakeSeconds() {
+        keys(0, 24).forEach(key -> cluster.write(List.of(key), 1 << 20));
+        cluster.set("export.from", "leaders");
+        cluster.set("export.rate", "512KiB");
+        JobInfo full = cluster.startFull();
+        pass(5);
+        long start = cluster.await(cluster.client::now);
+        cluster.write(List.of(key(100)), 10);
+
+        CompletableFuture<ChangePage> page =
+                cluster.client.changes(Span.ofPrefix(key(100)), start, 10, Duration.ofDays(1));
+        pass(20);
+        boolean cameBesideTheBackup = page.isDone();
+        cluster.hurry(full);
+
+        assertThat(cluster.await(() -> page).versions()).hasSize(1);
+        String reason = "the change came beside the backup";
+        KnownIssue.expectedToFail(
+                reason, () -> assertThat(cameBesideTheBackup).as(reason).isTrue());
+    }
+
+    @Test
+    void otherKeysChangesKeepComingBesideManyRestores() {
+        cluster.load(800, 400);
+        cluster.completed(cluster.startFull());
+        cluster.write(keys(0, 800), -1);
+        cluster.set("restore.rate", "1KiB");
+        Consumer consumer = new Consumer(Span.ALL, 1000);
+        for (int tens = 1; tens < 64; tens += 2) {
+            cluster.startRestore(NEWEST, "key/%04d".formatted(tens));
+        }
+        pass(3);
+
+        cluster.write(List.of(key(0), key(900)), 10);
+        for (int page = 0; page < 10; page++) {
+            consumer.next();
+        }
+
+        List<Key> given = consumer.given.stream().map(Version::key).toList();
+        assertThat(given).contains(key(0));
+        KnownIssue.expectedToFail("key/00900", () -> assertThat(given).contains(key(900)));
+    }
+
     private List<Version> liveVersions() {
         return cluster.await(() -> cluster.client.scan(Span.ofPrefix(Key.of("key/001")), 1000))
                 .rows();

@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.RowFormat;
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Call;
@@ -128,6 +131,22 @@ class ImportTest extends ClusterFixture {
     }
 
     @Test
+    void aRowThatIsSentTwiceComesOnceInAFeed() {
+        long from = cluster.await(cluster.client::now);
+        JobInfo job = start();
+        sendOneBatch(job);
+        Span overlapping = SPAN.withEnd(key(150));
+        load(stage(job, overlapping), overlapping);
+        finish(job);
+
+        Span row = new Span(key(95), key(96));
+        List<Version> versions = cluster.await(() -> cluster.client.changes(row, from, 10, Duration.ofSeconds(10)))
+                .versions();
+
+        KnownIssue.expectedToFail("but was: 2", () -> assertThat(versions).hasSize(1));
+    }
+
+    @Test
     void itIsUndoneIfRowsAreLeftOut() {
         JobInfo job = start();
         sendOneBatch(job);
@@ -168,6 +187,30 @@ class ImportTest extends ClusterFixture {
         cluster.write(List.of(key(200).next()), 1);
 
         assertThatThrownBy(this::start).hasMessageContaining("live keys between the file's least and greatest");
+    }
+
+    @Test
+    void continuousBackupOfOtherKeysGoesOnAfterIt() {
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
+        pass(15);
+        cluster.set("export.rate", "1KiB");
+        JobInfo job = start();
+        sendOneBatch(job);
+        assertThat(isAWriteSavedWithinTenSeconds()).isTrue();
+
+        finish(job);
+        pass(3);
+        boolean saved = isAWriteSavedWithinTenSeconds();
+
+        String reason = "a write after the import is saved";
+        KnownIssue.expectedToFail(reason, () -> assertThat(saved).as(reason).isTrue());
+    }
+
+    private boolean isAWriteSavedWithinTenSeconds() {
+        long written = cluster.await(() -> cluster.client.put(key(0), new byte[1]));
+        pass(10);
+        return archive.list().stream().anyMatch(backup -> backup.asOf() >= written);
     }
 
     private List<Version> savedAt(Long time) {

@@ -71,6 +71,25 @@ class MergingScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void theRestoreOfAMergedFullHasTheSplitsSinceTheExportedOne() {
+        schedule(Duration.ZERO);
+        awaitBackup(BackupSummary::startsChain);
+        Key split = TestCluster.key(7);
+        cluster.call(new Admin.SplitRanges(List.of(split)));
+        long splitAt = cluster.await(cluster.client::now);
+        awaitBackup(backup -> MergeId.isMerged(backup.id()) && backup.asOf() > splitAt);
+
+        TestCluster target = anotherCluster("b", 1);
+        target.completed(target.startRestore(JobCalls.NEWEST, ""));
+
+        List<Key> starts = target.call(new Admin.ListRanges()).ranges().stream()
+                .map(Admin.RangeInfo::start)
+                .toList();
+        assertThat(starts).contains(TestCluster.key(20));
+        KnownIssue.expectedToFail(split.toString(), () -> assertThat(starts).contains(split));
+    }
+
+    @Test
     void aPassKeepsToTheCheckRateBesideTraffic() {
         cluster.splitEvery(KEYS, 5);
         cluster.set("replication.check-rate", "4MiB");

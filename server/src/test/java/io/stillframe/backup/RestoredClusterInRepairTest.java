@@ -2,7 +2,9 @@ package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -14,6 +16,7 @@ import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,6 +61,23 @@ class RestoredClusterInRepairTest {
 
         assertThat(cluster.contents()).isEqualTo(saved);
         cluster.completed(cluster.startIncremental());
+    }
+
+    @Test
+    void aStandbyThatLostAMajorityIsRepairedOnceItsJobIsCancelled() {
+        form(3);
+        JobInfo standby = cluster.untilWaitingFor(
+                cluster.call(new JobCalls.RestoreCluster(
+                        cluster.newRequestId(), TestCluster.URI, null, JobCalls.NEWEST, null, true)),
+                "next backup");
+        cluster.ended(cluster.call(new JobCalls.CancelJob(standby.job())));
+        simulator.runFor(Duration.ofSeconds(2));
+        List<Integer> lost = List.of(2, 3);
+        lost.forEach(id -> node(id).cutPower());
+
+        Throwable refusal = catchThrowable(() -> repair(lost, null));
+
+        KnownIssue.expectedToFail("restore end", () -> assertThat(refusal).isNull());
     }
 
     private void form(int nodes) {

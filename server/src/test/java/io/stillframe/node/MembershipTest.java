@@ -2,10 +2,14 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
+import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
@@ -166,6 +170,31 @@ class MembershipTest {
                 () -> cluster.ranges().stream()
                         .flatMap(range -> range.replicas().stream())
                         .noneMatch(leaving::contains));
+    }
+
+    @Test
+    void aFeedGoesOnAfterEveryNodeThatItFirstKnewIsReplaced() {
+        TestCluster cluster = TestCluster.of(3);
+        AsyncClient consumer = cluster.client();
+        var page = consumer.changes(Span.ALL, cluster.result(consumer.now()), 10, Duration.ofDays(1));
+        List.of("", "", "").forEach(zone -> cluster.add(zone).start());
+        cluster.awaitServing();
+
+        for (int id : List.of(1, 2, 3)) {
+            TestNode leaving = cluster.withId(id);
+            cluster.runFor(Duration.ofSeconds(15));
+            cluster.call(new Admin.DrainNode(id, false));
+            cluster.eventually(
+                    "the drain's end",
+                    () -> cluster.result(leaving.node.ranges().replicas()).isEmpty());
+            assertThat(page).isNotDone();
+            cluster.result(cluster.send(cluster.nodes.getLast(), new Admin.RemoveNode(id)));
+            cluster.eventually("its stop", () -> !leaving.isUp());
+        }
+        cluster.result(cluster.newClient(cluster.nodes.getLast()).put(Key.of("a"), new byte[1]));
+
+        Throwable failure = catchThrowable(() -> cluster.result(page));
+        KnownIssue.expectedToFail("cannot reach", () -> assertThat(failure).isNull());
     }
 
     @Test

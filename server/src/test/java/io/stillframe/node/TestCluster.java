@@ -1,11 +1,15 @@
 package io.stillframe.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.gateway.SimGateway;
 import io.stillframe.meta.Admin;
+import io.stillframe.net.Connection;
+import io.stillframe.net.Network;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.range.clock.Charter;
@@ -24,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -107,6 +112,24 @@ final class TestCluster {
 
     AsyncClient newClient(String seed) {
         return new AsyncClient(outside, loop, ClientOptions.of(seed));
+    }
+
+    /** Gives the node a gateway, and returns what sends commands to it. */
+    Consumer<String> connectByRedis(TestNode node, StringBuilder replies) {
+        String address = node.machine.name() + ":7401";
+        SimGateway.start(node.process, address, ClientOptions.of(node.address), node.node, node.node);
+        SimProcess user = simulator.newMachine("user").start();
+        Loop userLoop = user.newLoop("user");
+        Connection connection = user.network().connect(address, userLoop, new Network.Receiver() {
+            @Override
+            public void onFrame(byte[] frame) {
+                replies.append(new String(frame, UTF_8));
+            }
+
+            @Override
+            public void onClosed(String reason) {}
+        });
+        return commands -> userLoop.execute(() -> connection.send(commands.getBytes(UTF_8)));
     }
 
     long put(String key, String value) {

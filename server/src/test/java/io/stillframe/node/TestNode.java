@@ -1,15 +1,20 @@
 package io.stillframe.node;
 
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.environment.Environment;
 import io.stillframe.environment.Release;
+import io.stillframe.environment.ServerNetwork;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import io.stillframe.wal.WalOptions;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One simulated machine, and what its supervisor would do. */
 final class TestNode implements NodeConfig.Listener {
@@ -20,6 +25,10 @@ final class TestNode implements NodeConfig.Listener {
     List<Integer> lostNodes = List.of();
     boolean singleNode;
     int release = Release.CURRENT;
+    /** Wraps the node's network, from its next start on. */
+    @Nullable
+    UnaryOperator<ServerNetwork> network;
+
     List<String> join;
     Node node;
     String stopReason;
@@ -74,7 +83,7 @@ final class TestNode implements NodeConfig.Listener {
     void startOn(NodeDisk mounted) {
         process = machine.start();
         node = Node.start(new NodeConfig(
-                process,
+                network == null ? process : withNetwork(process, network.apply(process.network())),
                 mounted,
                 address,
                 advertised,
@@ -85,6 +94,14 @@ final class TestNode implements NodeConfig.Listener {
                 this,
                 singleNode,
                 release));
+    }
+
+    static Environment withNetwork(Environment environment, ServerNetwork network) {
+        return (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) ->
+                        method.getName().equals("network") ? network : method.invoke(environment, arguments));
     }
 
     void onHalt(Consumer<Throwable> handler) {

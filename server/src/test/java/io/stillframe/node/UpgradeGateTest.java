@@ -3,20 +3,19 @@ package io.stillframe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.ScheduleCalls;
-import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Release;
-import io.stillframe.gateway.SimGateway;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.UserCalls;
-import io.stillframe.net.Connection;
 import io.stillframe.net.Network;
 import io.stillframe.node.NodeDisk.Item;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
@@ -28,8 +27,8 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Hello;
-import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimProcess;
+import io.stillframe.sim.release.Wiretap;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -105,6 +104,34 @@ class UpgradeGateTest {
 
         assertThatThrownBy(() -> cluster.call(new ReadChanges(Span.ALL, 1, null, 1, false)))
                 .hasMessageContaining("finish the upgrade first");
+    }
+
+    @Test
+    void aKeysHistoryIsRefusedWhileAnEarlierReleaseLeadsIt() {
+        found(Release.V0_6_0);
+        cluster.awaitServing();
+        TestNode old = cluster.nodes.getLast();
+        old.kill();
+        old.network = network -> new Wiretap(network, old.address, () -> false);
+        old.start();
+        cluster.awaitServing();
+        Key key = Key.of("a");
+        cluster.set("placement.balance", "off");
+        cluster.eventually("the old node's lease", () -> {
+            cluster.call(new Admin.MoveLease(key, old.id()));
+            cluster.runFor(Duration.ofSeconds(2));
+            return cluster.ranges().getFirst().leader() == old.id();
+        });
+        long written = cluster.put("a", "1");
+        assertThatThrownBy(() -> cluster.result(cluster.client().scan(Span.ALL, written, 1, Direction.REVERSE)))
+                .hasMessageContaining("once every node runs");
+
+        // This node only greets as 0.6.0 does. A real one closes the connection at the request.
+        Throwable refusal = catchThrowable(
+                () -> cluster.result(cluster.client().send(Request.Scan.versionsOf(key, 0, written, 1))));
+
+        KnownIssue.expectedToFail(
+                "not to be null", () -> assertThat(refusal).hasMessageContaining("once every node runs"));
     }
 
     @Test
@@ -266,7 +293,7 @@ class UpgradeGateTest {
         TestNode leader = cluster.nodes.get(1);
         cluster.call(new Admin.MoveLease(Key.of("a"), leader.id()));
         StringBuilder replies = new StringBuilder();
-        Consumer<String> redis = connectByRedis(gateway, replies);
+        Consumer<String> redis = cluster.connectByRedis(gateway, replies);
         redis.accept("SET a 0\r\n");
         cluster.eventually("a reply", () -> !replies.isEmpty());
 
@@ -276,23 +303,6 @@ class UpgradeGateTest {
 
         assertThat(replies.toString().lines().map(line -> line.split(" ", 2)[0]))
                 .containsExactly("+OK", "-CROSSGROUP", "-ERR");
-    }
-
-    private Consumer<String> connectByRedis(TestNode node, StringBuilder replies) {
-        String address = node.machine.name() + ":7401";
-        SimGateway.start(node.process, address, ClientOptions.of(node.address), node.node, node.node);
-        SimProcess user = cluster.simulator.newMachine("user").start();
-        Loop loop = user.newLoop("user");
-        Connection connection = user.network().connect(address, loop, new Network.Receiver() {
-            @Override
-            public void onFrame(byte[] frame) {
-                replies.append(new String(frame, UTF_8));
-            }
-
-            @Override
-            public void onClosed(String reason) {}
-        });
-        return commands -> loop.execute(() -> connection.send(commands.getBytes(UTF_8)));
     }
 
     @Test

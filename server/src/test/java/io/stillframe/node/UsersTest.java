@@ -3,13 +3,22 @@ package io.stillframe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.access.User;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.environment.Environment;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.UserCalls.ListUsers;
 import io.stillframe.meta.UserCalls.RevokeUser;
 import io.stillframe.meta.UserCalls.SetUser;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.runtime.Futures;
+import io.stillframe.sim.SimProcess;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -64,5 +73,57 @@ class UsersTest {
 
         assertThat(cluster.call(new ListUsers()).users()).isEqualTo(Map.of("ann", User.REVOKED));
         assertThatThrownBy(() -> cluster.call(SET_ANN)).hasMessageContaining("is revoked");
+    }
+
+    @Test
+    void aRepairFromANodeThatMissedARevocationKeepsItOrTellsTheOperatorToCheckUsers() {
+        cluster.call(SET_ANN);
+        TestNode survivor = cluster.withId(3);
+        cluster.runFor(Duration.ofSeconds(3));
+        survivor.kill();
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.call(new RevokeUser("ann")).unconfirmedNodes()).containsExactly(3);
+        List<Integer> lost = List.of(1, 2);
+        lost.forEach(id -> cluster.withId(id).kill());
+        survivor.start();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        RepairRanges repair = new RepairRanges(lost, null, null, false, false, true, false);
+        cluster.eventually("the repair's end", () -> cluster.call(repair).waitingFor() == null);
+
+        boolean told = cluster.call(repair).toString().contains("user");
+        User ann = cluster.call(new ListUsers()).users().get("ann");
+        String reason = "the user is revoked, or the report speaks of users";
+        KnownIssue.expectedToFail(
+                reason,
+                () -> assertThat(told || User.REVOKED.equals(ann)).as(reason).isTrue());
+    }
+
+    @Test
+    void aConfinedUserIsToldTheTimeAfterANodeDies() {
+        for (TestNode node : cluster.nodes) {
+            node.kill();
+            node.network = network -> new UserNetwork(network, "ann", false);
+            node.start();
+            cluster.awaitServing();
+        }
+        cluster.call(SET_ANN);
+        cluster.put("a", "1");
+        SimProcess user = cluster.simulator.newMachine("ann").start();
+        Environment asAnn = TestNode.withNetwork(user, new UserNetwork(user.network(), "ann", true));
+        List<AsyncClient> clients = cluster.nodes.stream()
+                .map(node -> new AsyncClient(asAnn, user.newLoop(node.address), ClientOptions.of(node.address)))
+                .toList();
+        for (AsyncClient client : clients) {
+            cluster.result(client.now());
+            assertThat(Futures.codeOf(catchThrowable(() -> cluster.result(client.get(Key.of("z"))))))
+                    .isEqualTo(ErrorCode.NOPERM);
+        }
+
+        cluster.nodes.getFirst().kill();
+
+        clients.forEach(client -> cluster.result(client.get(Key.of("a"))));
+        Throwable failure = catchThrowable(() -> clients.forEach(client -> cluster.result(client.now())));
+        KnownIssue.expectedToFail("cannot reach n1", () -> assertThat(failure).isNull());
     }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -209,6 +210,24 @@ class S3AnswersTest {
                         + "</NoncurrentDays></NoncurrentVersionExpiration></Rule></LifecycleConfiguration>");
 
         assertThat(destination.whyDeletesFreeNothing() == null).isEqualTo(frees);
+    }
+
+    @Test
+    void aRuleThatKeepsTheNewestOldVersionsFreesNothing() {
+        handler = exchange -> {
+            exchange.getResponseHeaders().add("x-amz-version-id", "v1");
+            answer(exchange, 206, "x");
+        };
+        destination.read("manifests/a", 0, 1);
+        handler = exchange -> answer(exchange, 200, """
+                <LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><NoncurrentVersionExpiration>
+                <NoncurrentDays>7</NoncurrentDays><NewerNoncurrentVersions>3</NewerNoncurrentVersions>
+                </NoncurrentVersionExpiration></Rule></LifecycleConfiguration>""");
+
+        String warning = destination.whyDeletesFreeNothing();
+
+        KnownIssue.expectedToFail(
+                "the warning", () -> assertThat(warning).as("the warning").isNotNull());
     }
 
     private Destination open(AwsCredentialsProvider credentials, S3Clients.Timeouts timeouts) {

@@ -1,0 +1,102 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.stillframe.KnownIssue;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Scanned;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Transactions across ranges wait for held keys, and then commit. */
+class ContendedTransactionsTest {
+    private final TestCluster cluster = TestCluster.of(3);
+
+    @Test
+    void aTransactionMayWriteTheFirstKeyOfItsOwnScan() {
+        List<Key> starts = cluster.fill(2).stream().map(Key::of).toList();
+        Span scanned = Span.ofPrefix(starts.getFirst());
+        assertThat(scanAndWrite(scanned, scanned.start().next(), starts.getLast()))
+                .isNull();
+
+        Throwable failure = scanAndWrite(scanned, scanned.start(), starts.getLast());
+
+        KnownIssue.expectedToFail(
+                "another transaction held", () -> assertThat(failure).isNull());
+    }
+
+    /** Slow links stand in for thousands of ranges. */
+    @Test
+    void wideTransactionsOnTheSameKeysAllCommit() {
+        Write write = putting(cluster.fill(300).stream().map(Key::of).toList());
+        cluster.nodes.forEach(node -> cluster.moveAway(node, Duration.ofMillis(20)));
+        long startNanos = cluster.simulator.nowNanos();
+        cluster.result(cluster.client().write(write));
+        assertThat(Duration.ofNanos(cluster.simulator.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(2));
+
+        List<CompletableFuture<Response.Written>> writes = IntStream.range(0, 4)
+                .mapToObj(_ -> cluster.newClient(cluster.nodes.getFirst()).write(write))
+                .toList();
+        Throwable failure = catchThrowable(() -> writes.forEach(cluster::result));
+
+        KnownIssue.expectedToFail(
+                "another transaction held", () -> assertThat(failure).isNull());
+    }
+
+    /** They share a client inside the node, as a gateway's connections do. */
+    @Test
+    void manyConnectionsThatEachSendOneTransactionAtATimeAreNotRefused() {
+        List<Key> keys = cluster.fill(6).stream().map(Key::of).toList();
+        cluster.set("placement.balance", "off");
+        keys.forEach(key -> cluster.call(new Admin.MoveLease(key, key.equals(keys.getLast()) ? 3 : 2)));
+        cluster.nodes.forEach(node -> cluster.moveAway(node, Duration.ofMillis(5)));
+        TestNode node = cluster.nodes.getFirst();
+        AsyncClient gateway =
+                new AsyncClient(node.process, node.process.newLoop("redis"), ClientOptions.of(node.address), node.node);
+        List<CompletableFuture<Response.Written>> writes = new ArrayList<>();
+
+        for (int round = 0; round < 100; round++) {
+            for (long busy = writes.stream().filter(write -> !write.isDone()).count(); busy < 900; busy++) {
+                int first = writes.size() % 5;
+                writes.add(gateway.writeFor(() -> 0, putting(keys.subList(first, first + 2))));
+            }
+            cluster.runFor(Duration.ofMillis(100));
+        }
+
+        List<ErrorCode> refusals = writes.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(write -> Futures.codeOf(write.exceptionNow()))
+                .distinct()
+                .toList();
+        KnownIssue.expectedToFail("OVERLOADED", () -> assertThat(refusals).isEmpty());
+    }
+
+    /** Sends what the client's {@code run} would, and returns its failure. */
+    private @Nullable Throwable scanAndWrite(Span span, Key key, Key anchor) {
+        Scanned scanned = new Scanned(span, cluster.result(cluster.client().now()));
+        Write write = putting(List.of(key, anchor)).withAnchor(anchor).withScans(List.of(scanned));
+        return catchThrowable(() -> cluster.result(cluster.client().write(write)));
+    }
+
+    private static Write putting(List<Key> keys) {
+        return new Write(
+                List.of(),
+                keys.stream().<Step>map(key -> Step.put(key, new byte[1])).toList(),
+                false);
+    }
+}
