@@ -164,7 +164,7 @@ final class LeaderSearch {
         }
         if (isObsolete()) {
             end();
-        } else if (provesLease(response)) {
+        } else if (provesLease(response) || (blocking && claimsToLead(node, response))) {
             range.leader = node;
             end();
         }
@@ -177,6 +177,14 @@ final class LeaderSearch {
             case Response.Failure failure -> failure.code() == ErrorCode.RESTORING;
             default -> false;
         };
+    }
+
+    /** A leaseholder that cannot tell the time names itself instead. It still answers gets. */
+    private boolean claimsToLead(int node, Response response) {
+        return range.leader == node
+                && response instanceof Response.Redirect(var route)
+                && route != null
+                && route.leader() == node;
     }
 
     /** A node that was only silent for a moment need not be asked about each of its ranges. */
