@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
@@ -21,6 +22,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.Ranges;
+import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -101,6 +103,34 @@ class TimeAfterOutageTest {
         comeBackWithoutTime();
 
         assertThat(cluster.get("k")).isEqualTo("old");
+    }
+
+    @Test
+    void aGetThatHasToLookForItsLeaderNeedsNoTime() {
+        long written = cluster.put("k", "old");
+        cluster.nodes.forEach(TestNode::cutPower);
+        cluster.runFor(OUTAGE);
+
+        CompletableFuture<Version> get = cluster.client().get(KEY);
+        cluster.nodes.stream().filter(node -> node != fourth).forEach(TestNode::start);
+
+        assertThat(cluster.result(get).timestamp()).isEqualTo(written);
+        assertThat(cluster.clocksOfWriters()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nowDoesNotWaitForARangeThatFullDisksHaveStopped(boolean ofAllNodes) {
+        TestCluster three = TestCluster.of(3);
+        three.fill(2);
+
+        assertTellsTheTimeBesideAStuckDelete(three, ofAllNodes);
+    }
+
+    @Test
+    void nowDoesNotWaitThoughFullDisksHaveStoppedEveryRange() {
+        KnownIssue.expectedToFail(
+                "the question for the time", () -> assertTellsTheTimeBesideAStuckDelete(TestCluster.of(3), false));
     }
 
     @Test
@@ -231,6 +261,22 @@ class TimeAfterOutageTest {
         return ofAllNodes
                 ? cluster.result(cluster.send(fourth, new NowIn(span))).timestamp()
                 : cluster.result(cluster.newClient(fourth).now(span));
+    }
+
+    private static void assertTellsTheTimeBesideAStuckDelete(TestCluster three, boolean ofAllNodes) {
+        three.set("replication.check-rate", "16KiB");
+        three.nodes.subList(1, 3).forEach(node -> node.disk.use = SimDisk.EXHAUSTED);
+        three.runFor(Duration.ofSeconds(20));
+        CompletableFuture<Long> stuck = three.client().delete(KEY);
+        three.runFor(Duration.ofSeconds(2));
+
+        CompletableFuture<?> now = ofAllNodes
+                ? three.send(three.nodes.getFirst(), new Now())
+                : three.client().now(OF_KEY);
+        three.runFor(Duration.ofMillis(500));
+
+        assertThat(stuck).isNotDone();
+        assertThat(now).as("the question for the time").isCompleted();
     }
 
     private void assertExpired(Write payment) {

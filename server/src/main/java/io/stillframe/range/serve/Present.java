@@ -1,5 +1,7 @@
 package io.stillframe.range.serve;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.stillframe.protocol.Response;
 import io.stillframe.range.Ranges.LeaseTime;
 import io.stillframe.range.clock.ClusterClock;
@@ -43,7 +45,8 @@ final class Present {
         if (clock.outlastsPowerCut(now.timestamp())) {
             oncePassed(replica, now, reply);
         } else {
-            room.admit(replica, () -> replica.await(new AfterSeal(now, reply), SEAL_PATIENCE));
+            Replica sealer = awaitsWrite(replica) ? requireNonNullElse(liveliestLeaseholder(), replica) : replica;
+            room.admit(sealer, () -> sealer.await(new AfterSeal(now, reply), SEAL_PATIENCE));
         }
     }
 
@@ -61,12 +64,21 @@ final class Present {
         return revealed;
     }
 
-    /** The one that last applied an entry is the least likely to be stuck. */
     private @Nullable Replica liveliestLeaseholder() {
         return replicas.inKeyOrder().stream()
                 .filter(replica -> replica.view().holdsLease())
-                .reduce((one, other) -> other.view().appliedAt() > one.view().appliedAt() ? other : one)
+                .reduce((one, other) -> liveliness(other) > liveliness(one) ? other : one)
                 .orElse(null);
+    }
+
+    /** The one that last applied an entry is the least likely to be stuck. */
+    private static long liveliness(Replica replica) {
+        return awaitsWrite(replica) ? 0 : replica.view().appliedAt();
+    }
+
+    /** Followers with full disks take a seal, but not one that comes behind a write. */
+    private static boolean awaitsWrite(Replica replica) {
+        return !replica.hasApplied(replica.marks.newest());
     }
 
     private void oncePassed(Replica replica, Response.Done now, Consumer<Response> reply) {
