@@ -10,4 +10,4 @@ killed, the panels were empty.
 **Cause,** from reading the code. `console.js` ignores `JobInfo.dryRun`. `RangeGauge` ignores a small change, even a fall to zero.
 The others are not traced. No fix has been made.
 
-**Test.** None yet.
+**Test.** `IdleRangeTest.aRangeThatHasGoneIdleShowsNoRequests` is expected to fail. The others have no test yet.

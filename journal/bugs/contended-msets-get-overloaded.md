@@ -9,4 +9,5 @@ refused.
 **Cause,** from reading the code. `NodeWindow` counts requests that wait for held keys as the node's backlog, and
 `Dispatcher.shed` refuses those behind them. A gateway's connections share the window. No fix has been made.
 
-**Test.** None yet.
+**Test.** `ContendedTransactionsTest.manyConnectionsThatEachSendOneTransactionAtATimeAreNotRefused` is expected to fail. It does
+not show the refusals of other keys' writes.

@@ -7,4 +7,4 @@
 **Cause,** from reading the code. `RoundExport.toRead` puts the whole import into the first round after it, and
 `ContinuousBackup.advance` starts no other meanwhile. Restores and rollbacks take the same path. No fix has been made.
 
-**Test.** None yet.
+**Test.** `ImportTest.continuousBackupOfOtherKeysGoesOnAfterIt` is expected to fail.

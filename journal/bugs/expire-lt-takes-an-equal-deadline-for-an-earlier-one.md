@@ -8,4 +8,4 @@ Valkey answers 0.
 **Cause,** from reading the code. `Lifetime.deadlineFrom` keeps the timestamp's part of a millisecond. `PEXPIRETIME` hides that
 part, and `Deadlines.compare` counts it. No fix has been made.
 
-**Test.** None yet.
+**Test.** `RedisMeaningTest.aKeysOwnDeadlineIsNotAnEarlierOne` is expected to fail.

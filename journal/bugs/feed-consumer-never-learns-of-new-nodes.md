@@ -8,4 +8,4 @@ asked a removed node 60 s later. A client that also read keys went on.
 **Cause,** from reading the code. `ChangePoll` uses only `Nodes.ask`, and a page names no nodes. So nothing calls `Nodes.learn`
 after the client's start. No fix has been made.
 
-**Test.** None yet.
+**Test.** `MembershipTest.aFeedGoesOnAfterEveryNodeThatItFirstKnewIsReplaced` is expected to fail.

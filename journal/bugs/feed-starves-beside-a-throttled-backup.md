@@ -8,4 +8,4 @@ error. All came once the backup was cancelled.
 **Cause,** from reading the code. `ChangeReader.read` withdraws after 750 ms, and `Admission.withdraw` drops its place. So each
 call queues behind the backup again. No fix has been made.
 
-**Test.** None yet.
+**Test.** `ChangeFeedTest.aFeedTakesTurnsWithABackupWhosePagesTakeSeconds` is expected to fail.

@@ -8,4 +8,5 @@ once, and names the upgrade.
 **Cause,** from reading the code. `RepeatableOperation.prepareFor` has no case for a scan that lists versions. So the old node
 closes the connection, and the client tries again. No fix has been made.
 
-**Test.** None yet.
+**Test.** `UpgradeGateTest.aKeysHistoryIsRefusedWhileAnEarlierReleaseLeadsIt` is expected to fail. It shows that the client sends
+the request to a node that greets as 0.6.0, but not the wait.

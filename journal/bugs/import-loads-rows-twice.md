@@ -9,4 +9,4 @@ once, they gave up to 97,366. A scan was exact.
 `BackupFeed.next` loads a parcel again whose outcome is unknown. `ImportTally` only avoids counting them twice. Restores use the
 same `BackupFeed`. No fix has been made.
 
-**Test.** None yet.
+**Test.** `ImportTest.aRowThatIsSentTwiceComesOnceInAFeed` is expected to fail.

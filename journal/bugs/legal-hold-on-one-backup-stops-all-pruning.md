@@ -8,4 +8,4 @@ left.
 **Cause,** from reading the code. `Pruner.choose` accepts a base only if every older backup is unlocked. That suits retentions,
 which end oldest first, but not holds. No fix has been made.
 
-**Test.** None yet.
+**Test.** `BucketRulesTest.aLegalHoldOnOneFullLetsLaterBackupsBePruned` is expected to fail.

@@ -8,4 +8,4 @@
 **Cause,** from reading the code. `S3Lifecycle.expiresOldVersions` asks only whether the rule has an expiration for old versions.
 Filters by size are ignored too. No fix has been made.
 
-**Test.** None yet.
+**Test.** `S3AnswersTest.aRuleThatKeepsTheNewestOldVersionsFreesNothing` is expected to fail.

@@ -8,4 +8,4 @@ were exact.
 **Cause,** from reading the code. `Merge.spec` copies the ranges of the chain's first backup. Only exported fulls record ranges.
 No fix has been made.
 
-**Test.** None yet.
+**Test.** `MergingScheduleTest.theRestoreOfAMergedFullHasTheSplitsSinceTheExportedOne` is expected to fail.

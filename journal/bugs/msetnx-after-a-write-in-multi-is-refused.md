@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. No fix has been made.
 
-**Test.** None yet.
+**Test.** `RedisMeaningTest.msetnxSeesAnEarlierWriteOfItsTransaction` is expected to fail.

@@ -8,4 +8,4 @@ added, the transaction worked.
 **Cause,** from reading the code. The gateway's `Transaction.readWithTime` gets the whole values. `CountingSteps.read` falls back
 on `Outlines` only for `EXISTS`. No fix has been made.
 
-**Test.** None yet.
+**Test.** `RedisMeaningTest.aTransactionOfTtlsIsNotLimitedByTheSizeOfTheValues` is expected to fail.

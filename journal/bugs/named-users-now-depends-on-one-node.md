@@ -9,4 +9,4 @@ and scans worked.
 asked. `SnapshotClock.now` walks those routes. All have generation 0, so `RouteCache.learn` never replaces the dead node's. No fix
 has been made.
 
-**Test.** None yet.
+**Test.** `UsersTest.aConfinedUserIsToldTheTimeAfterANodeDies` is expected to fail.

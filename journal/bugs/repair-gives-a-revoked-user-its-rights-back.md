@@ -8,4 +8,4 @@ user's read and write were served. Neither the plan, the report nor `status` men
 **Cause,** from reading the code. `Refounding.amendments` takes the newest settings that survive. They hold the users, and nothing
 marks those as doubtful. No fix has been made.
 
-**Test.** None yet.
+**Test.** `UsersTest.aRepairFromANodeThatMissedARevocationKeepsItOrTellsTheOperatorToCheckUsers` is expected to fail.

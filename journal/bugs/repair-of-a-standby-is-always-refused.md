@@ -8,4 +8,4 @@ was still refused. No data was lost.
 **Cause,** from reading the code. `JobsInRepair.requireRestored` refuses every cluster whose first restore has not ended and that
 has no backups of its own, even if its job shows that it never opened. No fix has been made.
 
-**Test.** None yet.
+**Test.** `RestoredClusterInRepairTest.aStandbyThatLostAMajorityIsRepairedOnceItsJobIsCancelled` is expected to fail.

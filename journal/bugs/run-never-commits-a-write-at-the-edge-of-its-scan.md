@@ -8,4 +8,4 @@ After 18 s it got "another transaction held some of its keys".
 **Cause,** from reading the code. `Holds.isAnyHeldBy` takes the try's own hold on a span for a hold on the span's first key. So
 `TransactionApplier.prepare` answers `PREPARED_TWICE` to every try. No fix has been made.
 
-**Test.** None yet.
+**Test.** `ContendedTransactionsTest.aTransactionMayWriteTheFirstKeyOfItsOwnScan` is expected to fail.

@@ -8,4 +8,4 @@ Other writes through that node took up to 4.5 s, and 36 to 50 failed.
 **Cause,** from reading the code. `ScanCommand.readPage` runs `Glob.matches` for a whole page on a network loop, at up to 256
 times 8,192 steps a key. No fix has been made.
 
-**Test.** None yet.
+**Test.** None yet. Matching takes no time in the simulator, and nothing counts its steps.

@@ -8,4 +8,4 @@ restart. `status` advised the same repair again.
 **Cause,** from reading the code. `LocalRepairs.buildOn` knows only the damage that has been met. The first copy meets the rest,
 when the new range has no other replica. No fix has been made.
 
-**Test.** None yet.
+**Test.** `DamagedSurvivorTest.itsSpanComesFromTheBackup` is expected to fail.

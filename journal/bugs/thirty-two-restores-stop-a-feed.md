@@ -8,4 +8,4 @@ them. Those came once one job was cancelled. With 31 it stopped in one run of tw
 **Cause,** from reading the code. `FeedCursor.tryLeaveBehind` ends the pass at 64 stretches, and each closed span takes at least
 two. No fix has been made.
 
-**Test.** None yet.
+**Test.** `ChangeFeedTest.otherKeysChangesKeepComingBesideManyRestores` is expected to fail.

@@ -8,4 +8,5 @@ alone takes about a second. With 2,000 ranges all passed, in 10 s.
 **Cause,** from reading the code. After one conflict, `Transaction.onConflict` sets `inKeyOrder` for good. `Try.prepare` then
 sends one prepare at a time. No fix has been made.
 
-**Test.** None yet.
+**Test.** `ContendedTransactionsTest.wideTransactionsOnTheSameKeysAllCommit` is expected to fail. It has 300 ranges behind slow
+links.
