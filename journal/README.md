@@ -30,6 +30,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Choosing among many backups](long-chains.md) | An interval index for chains, periods and pruning |
 | [Real buckets and shares](real-buckets.md) | Proxies, locks, narrow keys and stores that lack a call |
 | [Merged fulls, and their proof](merged-fulls.md) | Fulls that the cluster does not read |
+| [Reading beyond the end of a collection's log](beyond-the-log.md) | Backups that a collection's log does not list |
+| [Ending a merge without deleting](ending-a-merge.md) | Whom a merge serves, and how it ends |
 
 ## Restores and recovery
 
@@ -46,6 +48,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The change feed](change-feed.md) | Cursors, and pages that are exports |
 | [Reading a chain from a slow store](chain-reader.md) | Large requests, made early and side by side |
 | [Using a backup without restoring it all](using-backups.md) | Single keys, and restores under another prefix |
+| [One kind of break in history](breaks-in-history.md) | Which moments a feed, a read or a backup may use |
 
 ## Replication and time
 
@@ -70,6 +73,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [A running hash of what replicas apply](running-hash.md) | Noticing a replica that differs within seconds |
 | [Times of day that cluster time did not show](unsettled-time.md) | Refusing what cannot be known |
 | [Nodes that move, and copies that run beside their originals](moving-nodes.md) | New addresses, readiness, and twin disks |
+| [A restarted node counts the ranges that it has yet to replay](replay.md) | Ranges that have a log and no replica yet |
+| [The time that clients are shown](time-after-an-outage.md) | No answer from a guess at the time |
 
 ## Storage
 
@@ -99,6 +104,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [A loop for jobs](jobs-loop.md) | Keeping jobs away from splits and route lookups |
 | [One rule for every move](zone-spread.md) | Keeping a range spread over zones |
 | [Names that stand for several addresses, or for changing ones](names.md) | One name for all nodes, and forming only one cluster |
+| [Operators' calls: permits and receipts](operators-calls.md) | Permits and receipts for commands |
 
 ## Requests, clients and memory
 
@@ -126,6 +132,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Transactions across ranges](transactions.md) | Two-phase commit in which the hottest range decides |
 | [Keys that expire](expiry.md) | Deadlines that each reader judges at its own timestamp |
 | [Named users and the audit log](named-users.md) | One check for both ports, and hiding the bounds of ranges |
+| [The cost of a write](cost-of-a-write.md) | Admission by heap and disk |
 
 ## Measurements
 
@@ -145,6 +152,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The figures of release 0.7.0](release-figures.md) | Every run, and each target as met or missed |
 | [Where 0.7.0's extra CPU goes](cpu-of-0.7.0.md) | A regression that is only partly explained |
 | [Version 0.7.0 on separate machines](separate-machines.md) | Frozen zones, restores as nodes are added, and real size |
+| [What the fixes of 0.7.1 cost](cost-of-0.7.1.md) | The fixes, timed against 0.7.0 |
 
 ## Testing and tools
 

@@ -46,6 +46,10 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Restores, rollbacks and standbys
 
+- [A rollback from a long chain killed nodes](rollback-from-a-long-chain-kills-nodes.md)
+- [A rollback after a promotion took the former cluster's state](rollback-after-a-promotion-takes-the-old-clusters-state.md)
+- [A dry run miscounted keys that had expired](dry-run-miscounts-keys-that-have-expired.md)
+- [A backup during a rollback showed keys that had expired](backup-during-a-rollback-shows-expired-keys.md)
 - **Open:** [A promotion at once read every key twice](promotion-at-once-reads-every-key-twice.md)
 - **Open:** [A restore has no hold in its first step](restore-is-pruned-while-it-prepares.md)
 - **Open:** [A rollback filled the disk, and could not be cancelled](rollback-fills-the-disk-and-cannot-be-cancelled.md)
@@ -75,6 +79,11 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Schedules and continuous backup
 
+- [A scheduled merge of a long chain killed every node](scheduled-merge-of-a-long-chain-kills-every-node.md)
+- [A paused schedule pruned after a restart](paused-schedule-prunes-after-a-restart.md)
+- **Open:** [Continuous backup stalls after an import](continuous-backup-stalls-after-an-import.md)
+- [Changing a schedule stalled its worker](changing-a-schedule-stalls-its-merge-worker.md)
+- [Changing a schedule left a silent gap](changed-schedule-leaves-a-silent-gap.md)
 - [After a slow comparison, `status` named no wrong key](slow-comparison-names-no-key.md)
 - [Folded rounds piled up behind a worker](folded-rounds-pile-up-behind-a-worker.md)
 - [A backup tried during an unmount broke the waiting schedule](backup-tried-while-unmounted-breaks-the-schedule.md)
@@ -103,6 +112,19 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- [A store with unsorted listings restored an old state](store-that-lists-out-of-order-restores-an-old-state.md)
+- [A second merge answered with the first one's full](second-merge-answers-with-the-first-ones-full.md)
+- [What `backup verify` found damaged stayed listed as restorable](old-damaged-manifest-stays-listed-as-restorable.md)
+- **Open:** [A merged full forgets the cluster's splits](merged-full-forgets-the-clusters-splits.md)
+- [A merge of a long chain ran out of memory](merge-of-a-long-chain-runs-out-of-memory.md)
+- [A log that lost its end hid the newest backups](lost-end-of-the-log-hides-the-newest-backups.md)
+- **Open:** [A lifecycle rule that frees nothing ends the warning](lifecycle-rule-that-frees-nothing-ends-the-warning.md)
+- **Open:** [A legal hold on one backup stops all pruning](legal-hold-on-one-backup-stops-all-pruning.md)
+- [`--keep` deleted the last sound full](keep-deletes-the-last-sound-merged-full.md)
+- [A former owner's merge completed with the other cluster's data](former-owners-merge-completes-with-the-other-clusters-data.md)
+- [One failed merge stopped later merges and all pruning](failed-merge-stops-later-merges-and-pruning.md)
+- [`backup delete` trusted a wider incremental that it had not read](delete-trusts-an-unread-wider-incremental.md)
+- [A copy that was made beside a backup restored an older state](copy-made-beside-a-backup-restores-an-older-state.md)
 - **Open:** [Hung backups of large values held up a healthy one](hung-backup-of-large-values-holds-up-a-healthy-one.md)
 - **Open:** [With 1,020 nodes, four backups overloaded the metadata leader](several-backups-overload-the-metadata-leader.md)
 - [An adoption on a flapping share hid every backup](adoption-on-a-flapping-share-hides-every-backup.md)
@@ -130,6 +152,9 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Certificates and permissions
 
+- [A node confirmed a revocation that it had not saved](revocation-is-confirmed-but-not-saved.md)
+- [A connection without TLS was not in the audit log](connection-without-tls-is-not-audited.md)
+- [The audit log named another prefix than the one used](audit-log-names-another-prefix.md)
 - [Two errors showed a named user keys outside its rights](errors-show-a-named-user-other-keys.md)
 - [A line that was cut short spoiled the next event of the audit log](cut-line-spoils-the-next-audit-event.md)
 - [An expired certificate opened new connections](expired-certificate-connects-by-resuming-a-session.md)
@@ -137,6 +162,10 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## The Redis protocol
 
+- **Open:** [A `MULTI` of `TTL`s on large values is refused](multi-of-ttls-on-large-values-is-refused.md)
+- **Open:** [`MSETNX` after a write in `MULTI` is refused](msetnx-after-a-write-in-multi-is-refused.md)
+- **Open:** [`PEXPIREAT ... LT` takes an equal deadline for an earlier one](expire-lt-takes-an-equal-deadline-for-an-earlier-one.md)
+- [`EXPIRE ... LT` of far deadlines never committed across ranges](expire-lt-of-far-deadlines-never-commits-across-ranges.md)
 - [The metrics missed most errors that Redis clients got](metrics-miss-the-errors-of-redis-clients.md)
 - **Open:** [A node that had been frozen refused new Redis writes](thawed-node-refuses-new-redis-writes.md)
 - [A closed connection's write landed when its frozen node came back](closed-connections-write-lands-after-a-freeze.md)
@@ -176,6 +205,9 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Retries, receipts and late writes
 
+- [A guarded debit overtook its client's earlier write](guarded-debit-overtakes-an-earlier-write.md)
+- [An `EXEC` was applied twice after a merge](exec-is-applied-twice-after-a-merge.md)
+- [An applied write got `TOOLARGE` after a merge](applied-write-gets-toolarge-after-a-merge.md)
 - **Open:** [During an upgrade, a write that had to be refused took 20 s and ended as `UNKNOWN`](refused-write-ends-unknown-during-an-upgrade.md)
 - **Open:** [A write that returned over 16 KiB got UNKNOWN in a failover](failover-gives-unknown-for-writes-that-return-values.md)
 - [An abandoned put wrote the caller's next value](abandoned-put-writes-the-next-value.md)
@@ -195,6 +227,14 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Cluster time
 
+- [A scan showed keys that had expired in an outage](scan-shows-keys-that-expired-in-an-outage.md)
+- [A payment landed after `SF.NOW` had passed its deadline](payment-lands-after-now-has-passed-its-deadline.md)
+- **Open:** ["Now" waits for a range that full disks have stopped](now-waits-for-a-range-that-full-disks-have-stopped.md)
+- [`SF.NOW` ran ahead behind a slow link](now-runs-ahead-on-a-slow-link.md)
+- [A get waited for a leader that had no time](get-waits-for-a-leader-that-has-no-time.md)
+- [A feed skipped writes after a power cut with slow clocks](feed-skips-writes-after-a-power-cut-with-slow-clocks.md)
+- [A feed showed a write before its time](feed-shows-a-write-before-its-time.md)
+- [An age counted from before an outage, and a rollback went too far](age-counts-from-before-an-outage-and-rolls-back-too-far.md)
 - **Open:** [A reboot beside absent nodes slows writes, and `status` gave no way out](reboot-beside-absent-nodes-slows-writes.md)
 - [A passing jump stuck while the node that ran throughout was cut off](cut-off-node-lets-a-clock-jump-stick.md)
 - [With half of the nodes dead, a power cut left cluster time behind](half-dead-roster-sets-time-back.md)
@@ -221,6 +261,11 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Identity, names and joining
 
+- [A voter that was taken for replaced was not followed to a new address](replaced-voter-is-not-followed-to-a-new-address.md)
+- [A replaced node of an earlier release was readmitted, and crashed](replaced-node-of-an-earlier-release-is-readmitted.md)
+- [A removed node of 0.6.0 never stopped](removed-node-of-0.6.0-never-stops.md)
+- [`node remove` stopped healthy nodes for good](node-remove-stops-healthy-nodes-for-good.md)
+- [`local start` failed after a `node remove`](local-start-fails-after-node-remove.md)
 - [Racing `init`s got each other's answers](racing-inits-get-each-others-answers.md)
 - [A forgotten node held the upgrade back unseen](a-forgotten-node-holds-the-upgrade-back-unseen.md)
 - [Clients went round in circles after a node took another's address](clients-loop-on-a-reused-address.md)
@@ -243,6 +288,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Damaged and full disks
 
+- **Open:** [Pipelined EXPIREs filled every disk for good](pipelined-expires-fill-every-disk-for-good.md)
+- [A nearly full disk ended a schedule's hold before its history was saved](full-disk-ends-a-schedules-hold.md)
 - [A page in memory hid the damage at which a replica had stopped](page-in-memory-hides-damage.md)
 - **Open:** [Damage in the log cost the whole node at once](damaged-logs-cost-whole-nodes.md)
 - **Open:** [One write of a damaged key stops a range of one replica](one-write-stops-a-lone-range.md)
@@ -296,9 +343,14 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Memory, connections and overload
 
+- **Open:** [Wide `MSET`s at once time out](wide-msets-at-once-time-out.md)
+- [Transactions with one long key killed every node for good](transactions-with-one-long-key-kill-every-node-for-good.md)
+- **Open:** [`SCAN` with a long pattern stalls other clients' writes](scan-with-a-pattern-stalls-other-clients-writes.md)
+- [A large transaction was told to retry for ever](large-transaction-is-told-to-retry-for-ever.md)
+- **Open:** [Contended `MSET`s get `OVERLOADED`, and so do other writes](contended-msets-get-overloaded.md)
 - [Writes behind a client's own transactions timed out in an overload](writes-behind-a-clients-transactions-time-out.md)
 - **Open:** [A flood of huge `MSET`s stalls small writes](large-msets-stall-small-writes.md)
-- **Open:** [Expiring large values across ranges killed every node](expiring-large-values-across-ranges-kills-every-node.md) (only a refusal is left)
+- [Expiring large values across ranges killed every node](expiring-large-values-across-ranges-kills-every-node.md)
 - [The largest reply was refused for its own size](largest-reply-is-refused-for-its-own-size.md)
 - **Open:** [After a kill of all nodes, errors went on when they served again](errors-go-on-after-all-nodes-are-back.md)
 - [Collecting the history of one large key killed its replicas](collecting-a-large-value-kills-its-replicas.md)
@@ -311,8 +363,75 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Pipelined deletes of large values stalled a healthy range](pipelined-deletes-of-large-values-stall-a-range.md)
 - [Waiting writes kept out the outcome that they waited for](waiting-writes-keep-out-the-outcome-that-they-wait-for.md)
 
+## Range repair
+
+- [A repair did not list transactions that it rolled back](transaction-rolled-back-in-a-healthy-range-is-not-listed.md)
+- **Open:** [A survivor with a bad block stalls the repair](survivor-with-a-bad-block-stalls-the-repair.md)
+- [A standby kept the writes that a repair had lost](standby-keeps-lost-writes-after-a-repair.md)
+- **Open:** [A slow wall clock ends a repair's window early](slow-wall-clock-ends-the-window-of-loss-early.md)
+- **Open:** [The repair of a standby is always refused](repair-of-a-standby-is-always-refused.md)
+- **Open:** [A repair gives a revoked user its rights back](repair-gives-a-revoked-user-its-rights-back.md)
+- [A repair reported a plain failure after it had shut nodes out](repair-fails-plainly-after-its-ban.md)
+- [A repair did not name an import that it cut](repair-does-not-name-an-import-that-it-cuts.md)
+- [A new schedule followed a backup with lost writes](new-schedule-follows-a-backup-with-lost-writes.md)
+- [A new schedule failed every incremental after a repair](new-schedule-after-a-repair-fails-every-incremental.md)
+- [A full with history hid a sound backup after a repair](full-with-history-hides-a-sound-backup-after-a-repair.md)
+- [A feed showed a cancelled rollback after a repair](feed-shows-a-cancelled-rollback-after-a-repair.md)
+- [A feed that resumed from `resolved` was not told of lost writes](feed-resumed-from-resolved-is-not-told-of-lost-writes.md)
+- [A feed on nodes that were cut off skipped writes after a repair](feed-on-cut-off-nodes-skips-writes-after-a-repair.md)
+- [A cancelled rollback ran after a repair](cancelled-rollback-runs-after-a-repair.md)
+- [Backups restored half an import after a repair](backups-restore-half-an-import-after-a-repair.md)
+
+## Change feeds and breaks in history
+
+- **Open:** [Thirty-two restores stop a feed](thirty-two-restores-stop-a-feed.md)
+- [A scan that was resumed after a failover ended early](scan-resumed-after-a-failover-ends-early.md)
+- [A moment before the cluster existed was restored as empty](moment-before-the-cluster-existed-restores-empty.md)
+- [`history` showed a cancelled import's rows](history-shows-a-cancelled-imports-rows.md)
+- **Open:** [A feed starves beside a throttled backup](feed-starves-beside-a-throttled-backup.md)
+- [A promoted standby took the former cluster's `resolved`](feed-resumed-after-a-failover-is-not-refused.md)
+- [A feed's `resolved` lay in the middle of an import](feed-resolves-in-the-middle-of-an-import.md)
+- [A feed went on across a restore of the cluster](feed-goes-on-across-a-restore-of-the-cluster.md)
+- [A feed from the middle of an import missed rows](feed-from-the-middle-of-an-import-misses-rows.md)
+- **Open:** [A feed's consumer never learns of new nodes](feed-consumer-never-learns-of-new-nodes.md)
+- [A cancelled rollback left versions that no feed showed](cancelled-rollback-changes-versions-that-no-feed-shows.md)
+
+## Imports
+
+- [A second CSV header in another order swapped keys and values](second-csv-header-in-another-order-swaps-columns.md)
+- [Plain text in JSON lines was imported as other bytes](plain-text-json-is-imported-as-other-bytes.md)
+- [An import from a cut pipe stored a cut balance](import-of-a-cut-pipe-stores-a-cut-balance.md)
+- **Open:** [An import loads some rows twice](import-loads-rows-twice.md)
+- [An import of hex text filled the disk](import-fills-the-disk.md)
+- [A CSV row with a field too many was cut](csv-row-with-too-many-fields-is-cut-silently.md)
+- [A CSV row with too few fields was imported](csv-row-with-too-few-fields-is-imported.md)
+- [A line break in a CSV heading shifted the columns](csv-header-with-a-line-break-imports-wrong-rows.md)
+- [A comma in a CSV heading cost values a space](csv-comma-in-a-column-name-changes-values.md)
+
+## Operators' commands
+
+- [A rollback ran after its command had failed](rollback-runs-after-its-command-failed.md)
+- [An old `user set` gave withdrawn rights back](old-user-set-comes-back-after-a-pause.md)
+- [An old `schedule pause` came back and stopped the backups](old-schedule-pause-comes-back-and-stops-backups.md)
+- [An old `config set` came back and erased history](old-config-set-comes-back-and-erases-history.md)
+- [An interrupted command began late](interrupted-command-begins-late.md)
+- [A dropped schedule came back and deleted backups](dropped-schedule-comes-back-and-deletes-backups.md)
+
+## Replay at a start
+
+- [A write was stamped below an earlier one after a split](write-is-stamped-below-an-earlier-one-after-a-split.md)
+- [A write during a replay was stamped below confirmed ones](write-during-replay-is-stamped-below-confirmed-ones.md)
+- [A split, a merge and a kill deleted every copy of two ranges](split-merge-and-kill-deletes-two-ranges.md)
+- [An old disk outvoted a node that was replaying a split](old-disk-outvotes-a-node-that-is-replaying-a-split.md)
+- [A merge that was replayed after an outage applied writes twice](merge-replayed-after-an-outage-applies-writes-twice.md)
+
 ## Other
 
+- [`run` never returned after `close`](run-never-returns-after-close.md)
+- **Open:** [`run` never commits a write at the edge of its scan](run-never-commits-a-write-at-the-edge-of-its-scan.md)
+- **Open:** [A named user's `now()` depends on one node](named-users-now-depends-on-one-node.md)
+- **Open:** [`history` hangs during an upgrade](history-hangs-during-an-upgrade.md)
+- **Open:** [The console misleads about some jobs and dead nodes](console-misleads-about-jobs-and-dead-nodes.md)
 - [The command line of 0.6.0 could not list jobs after an import or a merge](old-command-line-cannot-list-jobs.md)
 - [A repair brought back the rows of a cancelled restore](repair-brings-back-a-cancelled-restore.md)
 - [A change feed went on over the writes that a repair had lost](feed-goes-on-over-lost-writes.md)
@@ -350,6 +469,6 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [One full disk cost an incremental its history](one-full-disk-costs-an-incremental-its-history.md)
 - [A feed is told to finish an upgrade that is finished](feed-is-refused-as-if-not-upgraded.md) (open)
 - [A repair does not name an import that it cuts, if its survivors missed all of it](repair-does-not-name-a-forgotten-import.md) (open)
-- [A repair waits for ever after a further loss](repair-stalls-after-a-further-loss.md) (open)
-- [A round that an operator deleted leaves a gap](deleted-round-leaves-a-gap.md) (open)
+- [A repair waits for ever after a further loss](repair-stalls-after-a-further-loss.md)
+- [A round that an operator deleted leaves a gap](deleted-round-leaves-a-gap.md)
 - [A fresh `WATCH` fails after an outage](fresh-watch-fails-after-an-outage.md)

@@ -1,0 +1,25 @@
+# What the fixes of 0.7.1 cost
+
+0.7.0 (540b9a5f) and 1f4494f0 ran in turn, three times each, on an idle machine of 32 AMD EPYC cores. Each cell has all three runs.
+
+```sh
+bench/backup-under-load --cores 16-18/19-21/22-24 --client-cores 25-28 --seconds 10 --export-rate 200MiB --json
+redis-benchmark -p 7401 -c 4 -n 8000 --csv TTL k    # then SCAN 0 and SF.NOW, on a new local cluster of three nodes
+```
+
+| | 0.7.0 | With the fixes |
+|---|--:|--:|
+| Peak operations a second, thousands | 348, 521, 524 | 481, 507, 542 |
+| Write p99 alone, ms | 4.5, 4.0, 5.1 | 4.1, 3.9, 4.5 |
+| Write p99 beside backups, ms | 5.1, 5.2, 5.7 | 5.1, 5.6, 5.5 |
+| Backup, MB/s a node | 44.8, 44.2, 44.1 | 44.2, 44.2, 43.8 |
+| Restore, MB/s | 267, 236, 259 | 239, 260, 229 |
+| `TTL`, median ms | 0.35, 0.56, 0.58 | 2.1, 2.4, 2.3 |
+| `SCAN 0`, median ms | 1.9, 2.0, 2.0 | 3.1, 3.4, 3.2 |
+| `SF.NOW`, median ms | 0.20, 0.20, 0.22 | 1.4, 1.4, 1.2 |
+
+Gets, puts and backups show no change beyond the spread of the runs. Whatever asks for "now" takes 1.2 to 1.7 ms longer, since it
+[waits until that time has passed](time-after-an-outage.md). Those clusters were not warmed up.
+
+Not measured: the main number on cold data, transfers (one client's [guarded ones take turns](bugs/guarded-debit-overtakes-an-earlier-write.md)),
+operators' commands, deletions, and long chains.
