@@ -56,6 +56,36 @@ class BreaksInHistoryTest extends ClusterFixture {
     }
 
     @Test
+    void aSpareThatWasRestoredInADrillRefusesTheFormerOnesTimestamps() {
+        TestCluster spare = anotherCluster("b", 1);
+        cluster.load(10, 10);
+        cluster.completed(cluster.startFull());
+        spare.completed(spare.startRestore(NEWEST, ""));
+        spare.load(10, -1);
+        pass(5);
+        long former = now(cluster);
+        pass(5);
+        spare.completed(spare.startRestore(NEWEST, ""));
+
+        assertRefused(ErrorCode.TOOOLD, () -> changes(spare, former));
+        assertRefused(ErrorCode.RESTORING, () -> spare.await(() -> spare.client.scan(Span.ALL, former, 100)));
+    }
+
+    @Test
+    void aPrefixThatWasRestoredFromAnotherClusterRefusesItsTimestamps() {
+        TestCluster next = anotherCluster("b", 1);
+        cluster.load(10, 10);
+        cluster.completed(cluster.startFull());
+        cluster.load(20, 10);
+        long former = now(cluster);
+        pass(5);
+        next.completed(next.startRestore(NEWEST, "key/"));
+
+        KnownIssue.expectedToFail(
+                "to raise a throwable", () -> assertRefused(ErrorCode.TOOOLD, () -> changes(next, former)));
+    }
+
+    @Test
     void aRestoredClusterRefusesATimestampOfAFormerOneThatRanOn() {
         cluster.load(10, 10);
         cluster.completed(cluster.startFull());

@@ -165,7 +165,9 @@ public final class Fences {
 
     private static Fences covering(List<Fence> fences, Fence wanted) {
         boolean covered = fences.stream()
-                .anyMatch(fence -> fence.job() == wanted.job() && fence.span().contains(wanted.span()));
+                .anyMatch(fence -> fence.job() == wanted.job()
+                        && fence.span().contains(wanted.span())
+                        && fence.until() >= wanted.until());
         if (!covered) {
             fences.add(wanted);
         }
