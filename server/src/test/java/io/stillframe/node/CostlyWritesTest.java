@@ -13,6 +13,7 @@ import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,21 @@ class CostlyWritesTest {
                 .isEqualTo(VALUE_BYTES + APPENDS - refused.size());
         cluster.runFor(Duration.ofMinutes(1));
         cluster.result(append());
+    }
+
+    @Test
+    void thoseOfTinyValuesHoldUpNoOtherWrite() {
+        cluster.nodes.forEach(this::shrinkDisk);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        List<CompletableFuture<Response.Written>> appends = IntStream.range(0, APPENDS)
+                .mapToObj(number -> append(Key.of("tiny/" + number)))
+                .toList();
+        cluster.result(cluster.client().put(Key.of("other"), new byte[1]));
+
+        assertThat(appends.stream().filter(CompletableFuture::isDone).count())
+                .as("appends that waited for room, and went first all the same")
+                .isLessThan(APPENDS / 10);
     }
 
     @Test
@@ -108,7 +124,11 @@ class CostlyWritesTest {
     }
 
     private CompletableFuture<Response.Written> append() {
-        return cluster.client().write(new Write(List.of(), List.of(new Step.Append(KEY, new byte[1])), false));
+        return append(KEY);
+    }
+
+    private CompletableFuture<Response.Written> append(Key key) {
+        return cluster.client().write(new Write(List.of(), List.of(new Step.Append(key, new byte[1])), false));
     }
 
     private void shrinkDisk(TestNode node) {

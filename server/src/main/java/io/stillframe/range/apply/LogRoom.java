@@ -79,8 +79,10 @@ public final class LogRoom {
         if (!cost.addsValues() || (cost.rewrittenBytes() == 0 && spareBytes >= AMPLE_BYTES)) {
             return true;
         }
+        // Promises are for the worst case. A few hundred new lifetimes of tiny values must not hold up other writes.
+        long promised = cost.rewrittenBytes() == 0 ? 0 : promisedBytes.get();
         return cost.rewrittenBytes() <= Math.max(0, spareForRewrites())
-                && promisedBytes.get() + written().bytes() - measured.bytes() < unflushedBytesMax();
+                && promised + written().bytes() - measured.bytes() < unflushedBytesMax();
     }
 
     /** Any thread. Keeps room for a write that is being logged, until it is {@linkplain #release released}. */

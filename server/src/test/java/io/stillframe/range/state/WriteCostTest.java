@@ -2,6 +2,7 @@ package io.stillframe.range.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.environment.Tuning;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 
 class WriteCostTest {
     private static final Key LONG_ANCHOR = Key.of("z".repeat(8000));
+    private static final int LARGE_BYTES = 4 << 20;
 
     private final SimProcess process = new Simulator(1).newMachine("node").start();
     private final Store store = new MemoryDisk().open(process, process.newLoop("timers"));
@@ -70,6 +72,29 @@ class WriteCostTest {
                     .isLessThanOrEqualTo(WriteCost.atMost(command).rewrittenBytes());
             assertThat(state.heldKeys().heapBytes()).isZero();
         }
+    }
+
+    /** A save also has what other transactions hold. */
+    @Test
+    void preparesAreChargedForTheSavesThatTheyBringAbout() {
+        ranges.found(List.of(state));
+        IntStream.rangeClosed(1, 6).forEach(number -> apply(expiryOfLargeValue(number)));
+        long charged = 0;
+        long written = 0;
+        for (int number = 7; number <= 18; number++) {
+            LogCommand prepare = expiryOfLargeValue(number);
+            charged += WriteCost.of(prepare, key -> store.latest(key).logicalBytes())
+                    .rewrittenBytes();
+            written += systemBytesWrittenBy(prepare);
+            written += LARGE_BYTES
+                    + systemBytesWrittenBy(new LogCommand.Resolve(
+                            Key.EMPTY, new TryId(1, number), state.applied().timestamp() + 1));
+        }
+
+        long uncharged = written - charged;
+        KnownIssue.expectedToFail(
+                "bytes beyond the charge",
+                () -> assertThat(uncharged).as("bytes beyond the charge").isNotPositive());
     }
 
     @Test
@@ -150,6 +175,30 @@ class WriteCostTest {
             case 4 -> new Step.Increment(key, Long.MIN_VALUE);
             default -> Step.delete(key);
         };
+    }
+
+    private LogCommand expiryOfLargeValue(int number) {
+        Key key = Key.of("large/" + number);
+        ranges.add(List.of(new Version(key, 1, new byte[LARGE_BYTES])));
+        Step expiry = Step.expire(key, Lifetime.of(Duration.ofDays(1)));
+        return new LogCommand.Prepare(new TryId(1, number), LONG_ANCHOR, new Write(List.of(), List.of(expiry), false));
+    }
+
+    private long systemBytesWrittenBy(LogCommand command) {
+        Map<Key, byte[]> before = systemRows();
+        apply(command);
+        return systemRows().entrySet().stream()
+                .filter(row -> !Arrays.equals(row.getValue(), before.get(row.getKey())))
+                .mapToLong(row -> row.getValue().length)
+                .sum();
+    }
+
+    private Map<Key, byte[]> systemRows() {
+        Map<Key, byte[]> rows = new HashMap<>();
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            snapshot.forEachSystem(Span.ALL, rows::put);
+        }
+        return rows;
     }
 
     private RangeStore rangeStore(Supplier<Anchors> anchors) {
