@@ -7,7 +7,7 @@ the heap and the disk. [A long anchor](bugs/transactions-with-one-long-key-kill-
 | Who asks | With which sizes of stored values | Without room |
 |---|---|---|
 | A leader, for the heap (`HoldRoom`) | Looked up before the prepare is logged | `OVERLOADED`, which clients retry. A decision is charged but never refused, since it frees holds |
-| A leader, for the disk (`LogRoom.admits`) | 4 MiB each, until the entry is applied | The write waits |
+| A leader, for the disk (`LogRoom.admits`) | 4 MiB each, until the entry is applied. Only other rewrites wait for that guess | The write waits |
 | Every replica, for the disk (`LogRoom.tryRewrite`) | The real ones | The range waits. The metadata group and garbage collection go on |
 
 No entry's effect depends on any of this, so replicas of different releases still agree.
