@@ -69,7 +69,7 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
     protected void handleField(int column, char[] buffer, int offset, int length, boolean quoted) {
         String field = new String(buffer, offset, length);
         blank &= quoted ? field.isEmpty() : field.isBlank();
-        String name = strip(field);
+        String name = asHeading(field);
         saysKey |= name.equalsIgnoreCase("key");
         saysValue |= name.equalsIgnoreCase("value");
         if (column == keyColumn) {
@@ -147,7 +147,15 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<CsvRows.Fields> {
     }
 
     private boolean isHeading(String field) {
-        return header.names().contains(CsvHeader.nameOf(field));
+        return header.names().contains(CsvHeader.nameOf(asHeading(field)));
+    }
+
+    /** The parser leaves quotes that follow a space, or the byte order mark of a second file. */
+    private static String asHeading(String field) {
+        String text = strip(field);
+        return text.length() > 1 && text.startsWith("\"") && text.endsWith("\"")
+                ? strip(text.substring(1, text.length() - 1))
+                : text;
     }
 
     private byte[] bytesOf(String field) {

@@ -90,6 +90,8 @@ class ImportFileTest implements ImportFile.Listener {
                 arguments("a,\"1\nkey,value\nb,2\"\n", "line 1: it is neither"),
                 arguments("key,value,name\na,1,Ann\nvalue,key,name\n2,b,Bob\n", "line 3: it repeats the header"),
                 arguments("key,value,name\na,1,Ann\nkey,town,Value \nb,Oslo,2\n", "line 3: it repeats the header"),
+                arguments("value,key\n1,a\n\uFEFF\"key\",\"value\"\nb,2\n", "line 3: it repeats the header"),
+                arguments("key,value\na,1\n\"value\", \"key\"\n2, b\n", "line 3: it repeats the header"),
                 arguments(A.replace("MQ==", "active"), "line 1: the value is not a string in base64"),
                 arguments(A.replace("MQ==", "100"), "line 1: the value is not a string in base64"),
                 arguments(A.replace("MQ==", "MR=="), "line 1: the value is not a string in base64"),
