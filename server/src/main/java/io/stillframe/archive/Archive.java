@@ -236,7 +236,7 @@ public final class Archive implements AutoCloseable {
      */
     public Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
         manifests.forget();
-        return chooserFor(asOf).at(Scope.ALL, asOf, clusterId, false).chain();
+        return chooserFor(asOf, clusterId).at(Scope.ALL, asOf, clusterId, false).chain();
     }
 
     /** A state that may be given to a user. {@code mayLackKeys} only if that was accepted. */
@@ -244,21 +244,26 @@ public final class Archive implements AutoCloseable {
 
     /** As {@link #chain(Long, String)}, but it refuses a state that earlier releases may have saved wrongly. */
     public State state(@Nullable Long asOf, @Nullable String clusterId, boolean acceptsIncomplete) {
-        return state(chooserFor(asOf), asOf, clusterId, acceptsIncomplete);
+        Chooser among = chooserFor(asOf, clusterId);
+        manifests.forget();
+        Chooser.Chosen shortest = among.at(Scope.ALL, asOf, clusterId, false);
+        return state(new DamageNotes(destination, inventory).avoid(shortest, among), acceptsIncomplete);
     }
 
     /** One that a new backup may be built on. */
     State listedState(@Nullable Long asOf, @Nullable String clusterId) {
-        return state(chooser, asOf, clusterId, true);
-    }
-
-    private Chooser chooserFor(@Nullable Long asOf) {
-        return asOf == null || asOf > beyondTheLog.endOfLog() ? furthestChooser : chooser;
-    }
-
-    private State state(Chooser among, @Nullable Long asOf, @Nullable String clusterId, boolean acceptsIncomplete) {
         manifests.forget();
-        Chooser.Chosen chosen = among.at(Scope.ALL, asOf, clusterId, false);
+        return state(chooser.at(Scope.ALL, asOf, clusterId, false), true);
+    }
+
+    private Chooser chooserFor(@Nullable Long asOf, @Nullable String clusterId) {
+        BeyondTheLog beyond = new BeyondTheLog(destination, inventory, clusterId);
+        return asOf == null || asOf > beyond.endOfLog()
+                ? new Chooser(beyond, manifests, keys, chooser.catalogNames())
+                : chooser;
+    }
+
+    private State state(Chooser.Chosen chosen, boolean acceptsIncomplete) {
         Chain chain = chosen.chain();
         RestorableTimes timeline = new RestorableTimes(chosen.contents().backups());
         IncompleteBackups incomplete = new IncompleteBackups(timeline);

@@ -1,6 +1,7 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.Snapshot.Source;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
@@ -10,25 +11,43 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Views that also have the complete backups which are later than all in the log. A log cannot show that its own end is
  * lost, or was copied too early, and both look like a publisher that has yet to add its entry. Such a backup is exact
  * either way, so it may be read. But it may yet be rejected, so nothing may be built on it or deleted in its favour. See
  * journal/beyond-the-log.md.
+ *
+ * @param clusterId if given, only its backups mark the log's end. Those of a successor are later than any that it lacks
  */
-record BeyondTheLog(Destination destination, Inventory inventory) implements Views {
+record BeyondTheLog(
+        Destination destination,
+        Inventory inventory,
+        @Nullable String clusterId) implements Views {
+    BeyondTheLog(Destination destination, Inventory inventory) {
+        this(destination, inventory, null);
+    }
+
     @Override
     public View view(Scope scope, Set<String> ids) {
         View first = inventory.view(scope, ids);
-        // An id has the time at which its job began, which may then have waited.
-        long from = Math.max(0, endOf(first.snapshot()) - Coverage.RECENT_NANOS);
-        List<String> names = destination.listAfter(Layout.MANIFESTS, Layout.idAt(from));
+        long from = searchStart(endOf(first.snapshot()));
+        List<String> names = namesFrom(from);
         if (first.snapshot().ids().containsAll(Importer.idsAmong(names, List.of()))) {
             return first;
         }
         // A reading after the listing has whatever those follow.
-        View listed = inventory.view(new Scope(scope.farEnough().and(backup -> backup.asOf() < from)), ids);
+        return extend(inventory.view(new Scope(scope.farEnough().and(backup -> backup.asOf() < from)), ids), names);
+    }
+
+    /** See {@link Inventory#wholeView}. */
+    View wholeView() {
+        View listed = inventory.wholeView();
+        return extend(listed, namesFrom(searchStart(endOf(listed.snapshot()))));
+    }
+
+    private View extend(View listed, List<String> names) {
         if (listed.snapshot().source() != Source.LOG) {
             return listed;
         }
@@ -38,7 +57,7 @@ record BeyondTheLog(Destination destination, Inventory inventory) implements Vie
 
     /** The time of the newest listed backup, or 0. */
     long endOfLog() {
-        return endOf(inventory.snapshot(new Scope(_ -> true)));
+        return endOf(inventory.snapshot(new Scope(this::marksTheEnd)));
     }
 
     /** Leaves out those that have been listed while it looked. */
@@ -52,6 +71,30 @@ record BeyondTheLog(Destination destination, Inventory inventory) implements Vie
                 .toList();
     }
 
+    /** Refuses a deletion that would cut off a backup which the log lacks. */
+    void requireNoneNeeds(Set<String> going) {
+        View view = view(Scope.ALL);
+        Set<String> listed = view.snapshot().ids();
+        RestorableTimes before = view.possiblySound();
+        RestorableTimes after = before.without(going);
+        for (BackupSummary backup : before.all()) {
+            if (!listed.contains(backup.id()) && before.reaches(backup) && !after.reaches(backup)) {
+                throw ArchiveException.refused("nothing was deleted, because backup " + backup.id()
+                        + " could no longer be restored. The log lacks that one. Unless it is just being completed,"
+                        + " run `backup reindex`, and then name it too");
+            }
+        }
+    }
+
+    /** An id has the time at which its job began, which may then have waited. */
+    private static long searchStart(long endOfLog) {
+        return Math.max(0, endOfLog - Coverage.RECENT_NANOS);
+    }
+
+    private List<String> namesFrom(long time) {
+        return destination.listAfter(Layout.MANIFESTS, Layout.idAt(time));
+    }
+
     private Contents laterThan(Snapshot log, List<String> names) {
         Set<String> ids = Importer.idsAmong(names, log.entry().erasing());
         ids.removeAll(log.ids());
@@ -59,9 +102,10 @@ record BeyondTheLog(Destination destination, Inventory inventory) implements Vie
         NavigableMap<String, String> damaged = new TreeMap<>(found.damaged());
         damaged.keySet()
                 .removeIf(id -> destination.listFirst(Layout.folderOf(id)).isEmpty());
+        long end = endOf(log);
         return new Contents(
                 found.backups().stream()
-                        .filter(backup -> backup.asOf() > endOf(log) && hasCatalog(backup.id()))
+                        .filter(backup -> backup.asOf() > end && hasCatalog(backup.id()))
                         .toList(),
                 damaged,
                 found.unreadable().stream().filter(damaged::containsKey).collect(Collectors.toSet()));
@@ -73,7 +117,15 @@ record BeyondTheLog(Destination destination, Inventory inventory) implements Vie
         return backup != null && destination.readExpected(backup.catalog().file(), 0, 1) != null;
     }
 
-    private static long endOf(Snapshot log) {
-        return log.backups().isEmpty() ? 0 : log.backups().getLast().asOf();
+    private long endOf(Snapshot log) {
+        return log.backups().reversed().stream()
+                .filter(this::marksTheEnd)
+                .mapToLong(BackupSummary::asOf)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private boolean marksTheEnd(BackupSummary backup) {
+        return clusterId == null || backup.clusterId().equals(clusterId.strip());
     }
 }

@@ -66,6 +66,7 @@ final class Checks {
         // Not this archive's own files, whose remembered indexes would hide later damage.
         return new Verifier(
                 inventory,
+                new BeyondTheLog(destination, inventory),
                 new DamageNotes(destination, inventory),
                 keys,
                 new DataFiles(destination, keys),

@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -14,8 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What verifying has found damaged, as an empty file for each backup, so that a listing does not offer it. No restore or
- * deletion goes by these, since each reads for itself what it needs.
+ * What verifying has found damaged, as an empty file for each backup, so that a listing does not offer it. A restore goes
+ * round it if it can. No deletion goes by these, since it reads for itself what it needs.
  */
 record DamageNotes(Destination destination, Inventory inventory) {
     /** A listing reads such a manifest again, and so sees at once that it has been mended. */
@@ -62,6 +63,25 @@ record DamageNotes(Destination destination, Inventory inventory) {
                 damaged,
                 listed.unreadable(),
                 listed.damagedLog());
+    }
+
+    /** A chain to the same moment that has no noted data, if there is one. Damage may spare the keys that are wanted. */
+    Chooser.Chosen avoid(Chooser.Chosen first, Chooser chooser) {
+        Set<String> noted = ids(OF_DATA);
+        Route route = first.chain().route();
+        if (Collections.disjoint(noted, route.ids())) {
+            return first;
+        }
+        BackupSummary full = route.backups().getFirst();
+        Chooser.Chosen other = chooser.choose(
+                Scope.ALL,
+                view -> new RestorableTimes(view.contents().backups())
+                        .without(noted)
+                        .chainTo(full.clusterId(), full.encrypted(), route.asOf()));
+        return other == null
+                        || other.contents().incomplete().firstIn(other.chain()).isPresent()
+                ? first
+                : other;
     }
 
     private Set<String> ids(String kind) {

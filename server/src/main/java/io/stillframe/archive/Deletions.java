@@ -61,6 +61,7 @@ public final class Deletions {
         });
         before.requireLog();
         eraser.eraseIfBarred(ids);
+        new BeyondTheLog(destination, inventory).requireNoneNeeds(ids);
         NamedDeletion deletion = new NamedDeletion(holds, eraser, ids, now);
         readingBackHere(executor, evidence -> {
             deletion.run(evidence);

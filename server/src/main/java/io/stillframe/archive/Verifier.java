@@ -53,6 +53,7 @@ final class Verifier {
             @Nullable ArchiveException failure) {}
 
     private final Inventory inventory;
+    private final BeyondTheLog beyondTheLog;
     private final DamageNotes notes;
     private final Keyring keys;
     private final Manifests manifests;
@@ -72,12 +73,14 @@ final class Verifier {
 
     Verifier(
             Inventory inventory,
+            BeyondTheLog beyondTheLog,
             DamageNotes notes,
             Keyring keys,
             DataFiles files,
             Executor executor,
             Function<Collection<Manifest>, Prover> provers) {
         this.provers = provers;
+        this.beyondTheLog = beyondTheLog;
         this.notes = notes;
         this.keys = keys;
         this.inventory = inventory;
@@ -88,7 +91,7 @@ final class Verifier {
 
     Verification verifyAll(Predicate<BackupSummary> wanted, Supplier<List<String>> withoutManifest) {
         manifests.forget();
-        Contents contents = inventory.wholeView().contents();
+        Contents contents = beyondTheLog.wholeView().contents();
         if (contents.damaged().isEmpty()) {
             // Refuses an empty collection, so that a mistyped location does not pass.
             new RestorableTimes(contents.backups()).newestBackup();
@@ -107,7 +110,7 @@ final class Verifier {
                                 .map(fault -> fault + ". `backup reindex` writes the log anew"),
                         Stream.ofNullable(contents.damagedLog()))
                 .toList();
-        View atEnd = inventory.wholeView();
+        View atEnd = beyondTheLog.wholeView();
         return result(backups, atEnd, new RestorableTimes(atEnd.contents().backups()).gaps(), unfinished, ofLog);
     }
 
@@ -174,6 +177,9 @@ final class Verifier {
         read.stream().filter(backup -> !timeline.reaches(backup)).forEach(this::reportCutOff);
         timeline.beforeRecovery().stream().filter(Set.copyOf(read)::contains).forEach(this::reportBeforeRecovery);
         Set<String> listed = atEnd.snapshot().ids();
+        // A restore also reads those that the log lacks.
+        timeline.all().forEach(backup -> listed.add(backup.id()));
+        listed.addAll(atEnd.contents().damaged().keySet());
         problems.values().retainAll(listed);
         List<String> ofNotes = noteDamage(atEnd.contents(), listed);
         IncompleteBackups incomplete = new IncompleteBackups(timeline);

@@ -13,8 +13,10 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -83,6 +85,40 @@ class CollectionRepairTest {
         filesIn(Layout.folderOf("inc-200-300")).forEach(destination.files()::remove);
 
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(200));
+    }
+
+    @Test
+    void aSuccessorsBackupDoesNotHideThoseBeyondTheLog() {
+        loseTheEntriesOfTwoIncrementals();
+        archive.ownership().claim("cluster-b", true, random);
+        history.backUp(archive, new BackupSpec("successors", "cluster-b", Kind.FULL, 0, 400, List.of()));
+
+        assertThat(archive.state(null, CLUSTER, false).chain().asOf()).isEqualTo(300);
+        assertThat(archive.state(250L, CLUSTER, false).chain().asOf()).isEqualTo(250);
+    }
+
+    @Test
+    void whatABackupBeyondTheLogFollowsIsNotDeleted() {
+        loseTheEntriesOfTwoIncrementals();
+
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-100"), 0, Runnable::run))
+                .hasMessageContaining("inc-100-200 could no longer be restored");
+        assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void verifyingFindsDamageBeyondTheLog(boolean inManifest) {
+        loseTheEntriesOfTwoIncrementals();
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+
+        if (inManifest) {
+            destination.files().get(Layout.manifestOf("inc-200-300"))[40] ^= 1;
+        } else {
+            History.flipABitOf(destination, "inc-200-300");
+        }
+
+        assertThat(archive.verify(null, Runnable::run).problems()).anyMatch(problem -> problem.contains("inc-200-300"));
     }
 
     private void loseTheEntriesOfTwoIncrementals() {

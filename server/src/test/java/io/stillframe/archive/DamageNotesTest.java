@@ -52,6 +52,27 @@ class DamageNotesTest {
         assertThat(startsOfPeriods()).containsExactly(200L);
     }
 
+    @Test
+    void aMomentThatIsStillOfferedIsRestoredRoundTheDamage() {
+        history.backUp(archive, full(100), full(200), incremental(100, 300));
+        History.flipABitOf(destination, "full-200");
+        archive.verify(null, Runnable::run);
+
+        assertThat(withoutKey.verifiedContents().restorable())
+                .extracting(Period::to)
+                .containsExactly(300L);
+        assertThat(archive.state(null, null, false).chain().ids()).containsExactly("full-100", "inc-100-300");
+    }
+
+    @Test
+    void noOlderStateStandsInForOneThatIsNotedAsDamaged() {
+        history.backUp(archive, full(100), full(200));
+        History.flipABitOf(destination, "full-200");
+        archive.verify(null, Runnable::run);
+
+        assertThat(archive.state(null, null, false).chain().ids()).containsExactly("full-200");
+    }
+
     private List<Long> startsOfPeriods() {
         return withoutKey.verifiedContents().restorable().stream()
                 .map(Period::from)

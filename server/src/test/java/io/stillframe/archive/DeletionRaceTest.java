@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,7 +64,7 @@ class DeletionRaceTest {
     }
 
     @Test
-    void aPublisherThatDiedHoldsNothingAndCannotCompleteOnceItsParentHasGone() {
+    void aPublisherThatDiedHoldsItsParentOnlyByAManifestAndCannotCompleteWithoutThatParent() {
         MemoryDestination destination = new MemoryDestination();
         Archive archive = new Archive(destination, null);
         history.backUp(archive, History.full(150));
@@ -75,7 +76,11 @@ class DeletionRaceTest {
         assertThatThrownBy(() -> publishNext(archive)).isInstanceOf(ArchiveException.class);
         destination.beforeEachCall(MemoryDestination.Fault.NONE);
 
+        // The same files are left if the log loses a complete backup's entry.
+        assertThatThrownBy(() -> delete(archive, "full-150")).hasMessageContaining("backup reindex");
+        byte[] onItsWay = requireNonNull(destination.files().remove(Layout.manifestOf(NEXT.id())));
         delete(archive, "full-150");
+        destination.files().put(Layout.manifestOf(NEXT.id()), onItsWay);
 
         assertThatThrownBy(() -> publishNext(archive)).isInstanceOf(ChainBroken.class);
         archive.deletions().discard(NEXT.id());

@@ -3,6 +3,7 @@ package io.stillframe.archive.destination;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import java.io.IOException;
@@ -200,6 +201,18 @@ class S3StoresTest {
 
         assertThat(destination.firstName("records", _ -> true)).contains("1000");
         assertThat(destination.listFirst("records")).startsWith("1000");
+    }
+
+    @Test
+    void theFirstNameIsFoundInAListingThatOnlyBeginsInOrder() {
+        for (int i = 1000; i < 1030; i++) {
+            store.objects.put("prod/records/" + i, new byte[0]);
+        }
+        store.order = Comparator.comparing(name -> name.replace("1000", "2000"));
+
+        KnownIssue.expectedToFail(
+                "1001",
+                () -> assertThat(destination.firstName("records", _ -> true)).contains("1000"));
     }
 
     @Test
