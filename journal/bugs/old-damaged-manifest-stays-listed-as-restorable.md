@@ -7,10 +7,10 @@
 **Cause.** A listing reads only some manifests and no data, and verifying left no trace.
 
 **Fix.** Verifying leaves an empty file in `damage/` for each such backup, and removes it once the backup is sound or gone. The log's
-`suspects` would not do: they hold 64 ids, and a schedule clears those whose manifests are sound. Restores ignore the notes, since
-a prefix may not need the damaged file. So do deletions, which read for themselves.
+`suspects` would not do: they hold 64 ids, and a schedule clears those whose manifests are sound. A restore
+[goes round a noted backup](listed-moment-restores-through-a-damaged-full.md) if it can. Deletions ignore the notes, and read for themselves.
 
-**A mixed cluster.** Only commands use the notes. Those of 0.7.0 do not see them.
+**A mixed cluster.** Commands and nodes of 0.7.0 do not see the notes.
 
 **Test.** `DamageNotesTest`.
 
