@@ -80,6 +80,9 @@ public final class TaskHost implements AutoCloseable {
         private final Site site;
         private final Reservation room;
         private final CompletableFuture<Performer.Run> run;
+        /** The latest, which may outlast its turn. */
+        private CompletableFuture<Void> step = completedFuture(null);
+
         private long turnAtNanos;
 
         Attempt(Site site, Reservation room, Task task, long seed) {
@@ -90,9 +93,11 @@ public final class TaskHost implements AutoCloseable {
         }
 
         void end() {
-            room.close();
-            site.attempts--;
-            site.usedLately = true;
+            step.whenComplete((_, _) -> {
+                room.close();
+                site.attempts--;
+                site.usedLately = true;
+            });
         }
     }
 
@@ -139,7 +144,7 @@ public final class TaskHost implements AutoCloseable {
         }
         Attempt attempt = earlier != null ? earlier : new Attempt(site, room, call.task(), random.nextLong());
         attempt.turnAtNanos = archives.loop().nanoTime();
-        return attempt.run.thenCompose(run -> goOn(call, attempt, run)).whenComplete((turn, failure) -> {
+        return attempt.run.thenCompose(run -> afterStep(call, attempt, run)).whenComplete((turn, failure) -> {
             attempt.turnAtNanos = archives.loop().nanoTime();
             if (failure != null
                     || turn.answer() != null
@@ -169,12 +174,23 @@ public final class TaskHost implements AutoCloseable {
                     .thenCompose(_ -> goOn(call, attempt, run));
         }
         int stepBytes = flow.stepBytes(STEP_BYTES_MAX);
-        return archives.blocking(call.location())
+        attempt.step = archives.blocking(call.location())
                 .call(() -> run.advance(stepBytes))
-                .thenCompose(bytes -> {
-                    flow.charge(attempt.site.toCharge(bytes));
-                    return goOn(call, attempt, run);
-                });
+                .thenAccept(bytes -> flow.charge(attempt.site.toCharge(bytes)));
+        return afterStep(call, attempt, run);
+    }
+
+    /** A step of a long chain may read for minutes. Its turns end meanwhile, unless nothing is read in them. */
+    private CompletableFuture<Turn> afterStep(TakeTurn call, Attempt attempt, Performer.Run run) {
+        CompletableFuture<Boolean> ended = attempt.step.thenApply(_ -> true);
+        long readBefore = attempt.site.collection.bytesRead();
+        Loop.Timer looking = archives.loop().repeat(TURN, () -> {
+            if (attempt.site.collection.bytesRead() != readBefore) {
+                ended.complete(false);
+            }
+        });
+        return ended.whenComplete((_, _) -> looking.cancel())
+                .thenCompose(hasEnded -> hasEnded ? goOn(call, attempt, run) : completedFuture(new Turn(null)));
     }
 
     private Flow limited(Flow flow, JobRate rate) {
