@@ -20,7 +20,7 @@ its data, no more ranges can be born. The rest are then given up, and are copied
 | Question | What an unborn range does |
 |---|---|
 | Votes | Refuses a shorter log as a voter with data does |
-| Doubt about the disk | Keeps it alive. One that was given up is doubted when it gets a replica in that run |
+| Doubt about the disk | Keeps it alive. One that was given up is doubted when it gets a replica. Until that has caught up, [every restart is in doubt too](bugs/restart-ends-the-doubt-about-an-unborn-range.md) |
 | Cluster time | Gives its last timestamp and its members to the survey |
 | Copies | Asks for none during the replay. The simulator showed a copy arriving just after the birth, and erasing the new replica |
 | Repair | No replica of the node counts as at rest, and the range's id counts as used |

@@ -7,12 +7,14 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.sim.SimFolder;
 import io.stillframe.storage.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -150,6 +152,33 @@ class ReplayTest {
     }
 
     @Test
+    void anOldDiskStaysInDoubtThroughARestartWhileItsUnbornRangeIsCopied() {
+        long half = writeToANewHalfAndRollNode1Back();
+        TestNode old = cluster.node(1);
+        BiPredicate<Integer, PeerMessage> catchesUpNode3 = (to, message) ->
+                to == 3 && message instanceof PeerMessage.ForRaft(long id, RaftMessage.Append _) && id == half;
+        cluster.lose(catchesUpNode3.or(
+                (_, message) -> message instanceof PeerMessage.CopyOffer offer && offer.rangeId() == half));
+        cluster.node(2).start(List.of(), false);
+        startWithSlow(old, FIRST, true);
+        old.ranges.discardData(FIRST);
+        cluster.run(2 * REPLAY.toMillis());
+        cluster.lose(catchesUpNode3.or((_, message) -> message instanceof PeerMessage.CopyStep));
+        cluster.run(60_000);
+
+        cluster.cutOff(2);
+        old.store.flush();
+        old.losePower();
+        old.start(List.of(), !old.vouchedFor);
+        cluster.lose((_, _) -> false);
+        cluster.run(20_000);
+        cluster.heal();
+
+        assertThat(cluster.get("z")).isEqualTo("new");
+        cluster.await("the end of the doubt", () -> old.vouchedFor);
+    }
+
+    @Test
     void aLeftRangeThatCannotMergeKeepsItsKeysUntilACopyIsOffered() {
         long frozen = splitAndMergeWithoutFlushing();
         TestNode node = cluster.node(3);
@@ -178,10 +207,11 @@ class ReplayTest {
         return right;
     }
 
-    /** Leaves nodes 1 and 2 off. Only node 2's log has the write. */
-    private void writeToANewHalfAndRollNode1Back() {
+    /** Leaves nodes 1 and 2 off. Only node 2's log has the write. Returns the new half's id. */
+    private long writeToANewHalfAndRollNode1Back() {
         flushForTheLastTime();
         cluster.change("", cluster.splitAt("m"));
+        long half = cluster.descriptor("z").id();
         cluster.put("z", "old");
         cluster.run(500);
         cluster.cutOff(3);
@@ -195,6 +225,7 @@ class ReplayTest {
         node.storeDisk = oldStore;
         cluster.run(100);
         cluster.heal();
+        return half;
     }
 
     private void flushForTheLastTime() {

@@ -4,6 +4,8 @@ package io.stillframe.range.olddisk;
 public interface UnbornRanges {
     boolean isUnborn(long rangeId);
 
+    boolean hasUnborn();
+
     /** Whether replaying the log may yet give one of them a replica. */
     boolean awaitsBirths();
 }

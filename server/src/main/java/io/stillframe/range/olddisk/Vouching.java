@@ -48,6 +48,9 @@ public final class Vouching {
     /** Whether every replica has been let in, at some time since the node started. */
     private boolean allLetIn;
 
+    /** Whether the replicas have settled, and {@link #onSettled} has yet to run. */
+    private boolean settlementDue;
+
     /** {@code onSettled} runs when the disk is known to hold all that its peers count on. */
     public Vouching(
             int self,
@@ -118,8 +121,13 @@ public final class Vouching {
             allLetIn |= unsettled.values().stream().allMatch(Probation::isOver);
             if (unsettled.isEmpty() && !(diskInDoubt && awaitsBirths)) {
                 diskInDoubt = false;
-                onSettled.run();
+                settlementDue = true;
             }
+        }
+        // The doubt about a range that was left behind is only in memory, so the next start must be in doubt too.
+        if (settlementDue && unsettled.isEmpty() && !(check.startedInDoubt && unborn.hasUnborn())) {
+            settlementDue = false;
+            onSettled.run();
         }
         lockouts.tick(news, diskInDoubt);
         if (!check.isAccused()) {

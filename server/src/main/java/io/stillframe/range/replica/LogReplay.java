@@ -39,6 +39,11 @@ public final class LogReplay implements UnbornRanges {
         return unborn.containsKey(rangeId);
     }
 
+    @Override
+    public boolean hasUnborn() {
+        return !unborn.isEmpty();
+    }
+
     /** Whether the range is unborn, and its keys may still be in a replica here. */
     public boolean mayBeBorn(long rangeId) {
         return isUnborn(rangeId) && awaitsBirths();
