@@ -112,6 +112,12 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- [Verifying skipped the backups beyond the log](verify-skips-the-backups-beyond-the-log.md)
+- [A take-over hid the backups beyond the log](take-over-hides-the-backups-beyond-the-log.md)
+- [A merge from a slow bucket never ended](merge-from-a-slow-bucket-never-ends.md)
+- **Open:** [A listing that only begins in order stalls backups](listing-that-begins-in-order-stalls-backups.md)
+- [A listed moment was restored through a damaged full](listed-moment-restores-through-a-damaged-full.md)
+- [A deletion cut off the backups beyond the log](delete-cuts-off-the-backups-beyond-the-log.md)
 - [A store with unsorted listings restored an old state](store-that-lists-out-of-order-restores-an-old-state.md)
 - [A second merge answered with the first one's full](second-merge-answers-with-the-first-ones-full.md)
 - [What `backup verify` found damaged stayed listed as restorable](old-damaged-manifest-stays-listed-as-restorable.md)
@@ -343,6 +349,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Memory, connections and overload
 
+- [EXPIREs of tiny values held up other writes](small-expires-hold-up-other-writes.md)
 - **Open:** [Wide `MSET`s at once time out](wide-msets-at-once-time-out.md)
 - [Transactions with one long key killed every node for good](transactions-with-one-long-key-kill-every-node-for-good.md)
 - **Open:** [`SCAN` with a long pattern stalls other clients' writes](scan-with-a-pattern-stalls-other-clients-writes.md)
@@ -384,6 +391,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Change feeds and breaks in history
 
+- **Open:** [A prefix that was restored from another cluster takes that cluster's timestamps](restored-prefix-takes-former-timestamps.md)
+- [A spare that had been restored in a drill took the former cluster's timestamps](failover-to-a-drilled-spare-takes-former-timestamps.md)
 - **Open:** [Thirty-two restores stop a feed](thirty-two-restores-stop-a-feed.md)
 - [A scan that was resumed after a failover ended early](scan-resumed-after-a-failover-ends-early.md)
 - [A moment before the cluster existed was restored as empty](moment-before-the-cluster-existed-restores-empty.md)
@@ -398,6 +407,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Imports
 
+- [A second CSV header behind a byte order mark swapped the columns](second-csv-header-behind-a-byte-order-mark-swaps-columns.md)
 - [A second CSV header in another order swapped keys and values](second-csv-header-in-another-order-swaps-columns.md)
 - [Plain text in JSON lines was imported as other bytes](plain-text-json-is-imported-as-other-bytes.md)
 - [An import from a cut pipe stored a cut balance](import-of-a-cut-pipe-stores-a-cut-balance.md)
@@ -427,6 +437,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- [A restart ended the doubt about an old disk's unborn range](restart-ends-the-doubt-about-an-unborn-range.md)
 - [`run` never returned after `close`](run-never-returns-after-close.md)
 - **Open:** [`run` never commits a write at the edge of its scan](run-never-commits-a-write-at-the-edge-of-its-scan.md)
 - **Open:** [A named user's `now()` depends on one node](named-users-now-depends-on-one-node.md)
