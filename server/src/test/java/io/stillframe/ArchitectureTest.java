@@ -122,7 +122,7 @@ class ArchitectureTest {
         String keepingTime = "ClusterClock|Timelines|Timekeeper|Company|RangeHost|Outbox|Reporter|LeaderCalls|Node";
         String delayed = "Agent|ChangeReader|Inquiries|Recovery|SpanCheck|Transaction";
         String reporting = "DamageRepair|DifferingReplicas|ReplicaAudit|HeldLeases|WaitingRoom|FrontDoor|LoopParts";
-        String repairing = "BackupService|RepairDesk|BuildingSite|LocalRepairs";
+        String repairing = "BackupService|BuildingSite";
         noClasses()
                 .that()
                 .haveNameNotMatching(

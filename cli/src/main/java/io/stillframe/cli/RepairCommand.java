@@ -13,6 +13,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,13 +78,14 @@ final class RepairCommand extends ClusterAction {
             throw badUsage("--key-file goes with --from. A schedule has its own.");
         }
         RepairRanges request = new RepairRanges(
-                lost.stream().distinct().sorted().toList(),
-                from == null ? null : Destinations.normalize(from),
-                keyFile.keyFile(),
-                withoutBackup,
-                acceptEmpty,
-                destroyed,
-                false);
+                        lost.stream().distinct().sorted().toList(),
+                        from == null ? null : Destinations.normalize(from),
+                        keyFile.keyFile(),
+                        withoutBackup,
+                        acceptEmpty,
+                        destroyed,
+                        false)
+                .withStoppedBy(wallNanos());
         RepairReport plan = cluster().callAnyNode(request.withDryRun(true));
         if (dryRun) {
             answer(plan, () -> plan.waitingFor() == null ? outcome(plan) : plan(plan));
@@ -94,11 +98,12 @@ final class RepairCommand extends ClusterAction {
         answer(
                 report,
                 () -> plan.waitingFor() != null && report.spans().isEmpty()
-                        ? "Every key serves, and no range had to be made anew."
+                        ? withFindings("Every key serves, and no range had to be made anew.", report)
                         : outcome(report));
     }
 
-    private RepairReport carryOut(RepairRanges request) throws InterruptedException {
+    private RepairReport carryOut(RepairRanges first) throws InterruptedException {
+        RepairRanges request = first;
         String told = null;
         while (true) {
             RepairReport report = step(request);
@@ -111,7 +116,14 @@ final class RepairCommand extends ClusterAction {
                         + told + ".");
             }
             Thread.sleep(PAUSE);
+            if (report.waitSeconds() > 0) {
+                request = request.withStoppedBy(wallNanos());
+            }
         }
+    }
+
+    private static long wallNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
     }
 
     /** A step asks many nodes. If one fails it, the others may already have shut the lost nodes out. */
@@ -132,20 +144,25 @@ final class RepairCommand extends ClusterAction {
         if (!plan.spans().isEmpty()) {
             lines.add(table(plan.spans()));
         }
-        lines.addAll(restores(plan.restores()));
-        lines.addAll(plan.notes());
-        return String.join("\n", lines);
+        return withFindings(String.join("\n", lines), plan);
+    }
+
+    private static String withFindings(String summary, RepairReport report) {
+        return Stream.of(List.of(summary), restores(report.restores()), report.notes())
+                .flatMap(List::stream)
+                .collect(Collectors.joining("\n"));
     }
 
     private static String outcome(RepairReport report) {
         if (report.spans().isEmpty()) {
-            return "No range has lost its majority with nodes " + Text.list(report.lost())
-                    + ". 'node remove' forgets a dead node.";
+            return withFindings(
+                    "No range has lost its majority with nodes " + Text.list(report.lost())
+                            + ". 'node remove' forgets a dead node.",
+                    report);
         }
         List<String> lines = new ArrayList<>(List.of(
                 "Repaired " + report.spans().size() + " spans. Their writes between the two times may be lost.",
-                table(report.spans()),
-                "A transaction of that period may have lost only its part in these spans."));
+                table(report.spans())));
         List<CutTransaction> cut = report.transactions();
         if (!cut.isEmpty()) {
             Table table = new Table("TIMESTAMP", "KEYS");
@@ -154,13 +171,11 @@ final class RepairCommand extends ClusterAction {
                     .forEach(transaction -> table.row(
                             transaction.timestamp() == 0 ? null : transaction.timestamp(),
                             Text.list(transaction.keys())));
-            lines.add(cut.size() + " were unfinished, and may be cut in half"
+            lines.add(cut.size() + " transactions were unfinished, and may be cut in half"
                     + (cut.size() > TRANSACTIONS_SHOWN_MAX ? ". Repeat the command with --json to see all." : ":"));
             lines.add(table.toString());
         }
-        lines.addAll(restores(report.restores()));
-        lines.addAll(report.notes());
-        return String.join("\n", lines);
+        return withFindings(String.join("\n", lines), report);
     }
 
     private static List<String> restores(List<CutRestore> cut) {

@@ -1,5 +1,6 @@
 package io.stillframe.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.access.User;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.protocol.Call;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -75,14 +77,22 @@ final class UserCommands extends Helpful {
 
     @Command(name = "list", description = "List the users and their rights.")
     static final class ListAll extends ClusterAction {
-        private record Listed(String name, List<Key> read, List<Key> write, boolean admin, boolean revoked) {}
+        private record Listed(
+                String name,
+                List<Key> read,
+                List<Key> write,
+                boolean admin,
+                boolean revoked,
+
+                @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+                User suspended) {}
 
         @Override
         void run() {
             List<Listed> listed = new ArrayList<>();
             List<String> lines = new ArrayList<>();
             cluster().call(new UserCalls.ListUsers()).users().forEach((name, user) -> {
-                listed.add(new Listed(name, user.read(), user.write(), user.admin(), user.revoked()));
+                listed.add(new Listed(name, user.read(), user.write(), user.admin(), user.revoked(), user.suspended()));
                 lines.add(name + "\t" + describe(user));
             });
             answer(Map.of("users", listed), () -> lines.isEmpty() ? "There are no users." : String.join("\n", lines));
@@ -90,6 +100,9 @@ final class UserCommands extends Helpful {
     }
 
     private static String describe(User user) {
+        if (user.suspended() != null) {
+            return "suspended by `range repair`; had " + describe(user.suspended());
+        }
         if (user.revoked() || user.admin()) {
             return user.revoked() ? "revoked" : "admin";
         }

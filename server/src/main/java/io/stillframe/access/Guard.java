@@ -33,7 +33,7 @@ public final class Guard {
     /** It takes effect at once, on open connections too. Until the first call, no named user is served. */
     public void setUsers(Map<String, User> all) {
         users = all.entrySet().stream()
-                .filter(user -> !user.getValue().revoked())
+                .filter(user -> !user.getValue().isShutOut())
                 .collect(Collectors.toMap(Map.Entry::getKey, user -> Rights.of(user.getValue())));
     }
 

@@ -185,7 +185,9 @@ public final class Pass {
     private Rights rightsOf(NamedUser user, String action) {
         Rights rights = guard.rightsOf(user.name());
         if (rights == null) {
-            throw refuse(action, "user " + user.name() + " is revoked, or has been given no rights");
+            throw refuse(
+                    action,
+                    "user " + user.name() + " is revoked, or has been given no rights, or none since `range repair`");
         }
         return rights;
     }

@@ -1,7 +1,9 @@
 package io.stillframe.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Key;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster keeps of a named user.
@@ -9,12 +11,31 @@ import java.util.List;
  * @param read prefixes of keys that it may read
  * @param write prefixes of keys that it may read and write
  * @param admin whether it may do all that the admin role may
+ * @param suspended the rights that a repair found on record. They may have been withdrawn, so the user has none
  */
-public record User(List<Key> read, List<Key> write, boolean admin, boolean revoked) {
+public record User(
+        List<Key> read,
+        List<Key> write,
+        boolean admin,
+        boolean revoked,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable User suspended) {
     public static final User REVOKED = new User(List.of(), List.of(), false, true);
 
     public User {
         read = List.copyOf(read);
         write = List.copyOf(write);
+    }
+
+    public User(List<Key> read, List<Key> write, boolean admin, boolean revoked) {
+        this(read, write, admin, revoked, null);
+    }
+
+    public boolean isShutOut() {
+        return revoked || suspended != null;
+    }
+
+    /** Version 0.7.0 takes the result for a user without rights. */
+    public User suspend() {
+        return isShutOut() ? this : new User(List.of(), List.of(), false, false, this);
     }
 }

@@ -2,6 +2,7 @@ package io.stillframe.meta;
 
 import io.stillframe.protocol.Call;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the remaining nodes, all of which have answered, know of those that are lost.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param banned whether every remaining node keeps all of those out
  * @param silentNanos for how long none of them has heard a lost node
  * @param mayKeepTime whether the lost nodes may be half of a timeline or more, and so never find themselves cut off
+ * @param settingsVersion the lowest among them; null from version 0.7.0
  */
 public record Loss(
         ClusterView view,
@@ -20,7 +22,8 @@ public record Loss(
         boolean awaited,
         boolean banned,
         long silentNanos,
-        boolean mayKeepTime) {
+        boolean mayKeepTime,
+        @Nullable Long settingsVersion) {
 
     /** Asks any node. It needs no metadata leader. With {@code ban}, every remaining node first bans the lost for good. */
     public record SurveyLoss(List<Integer> named, boolean ban) implements Call<Loss> {}

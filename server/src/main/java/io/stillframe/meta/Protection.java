@@ -17,6 +17,9 @@ public record Protection(
         @JsonFormat(shape = JsonFormat.Shape.STRING) long retainedFrom) {
     public static final long NEVER = Long.MAX_VALUE;
 
+    /** The owner that stands in for a longer retention, which a repair may have lost. It ends once the retention is set. */
+    public static final String OF_REPAIR = "range repair";
+
     public Protection(String owner, long timestamp, long expiresAt) {
         this(owner, timestamp, expiresAt, 0);
     }

@@ -75,6 +75,7 @@ public interface RepairPort {
      * @param buried those of the ranges that were asked about which have left it
      * @param traces of the transactions, in the ranges that it serves, that reach into those spans
      * @param uncompared whether it cannot copy some range, since no other replica can confirm it
+     * @param replaying whether it has yet to apply what its logs showed as committed at its start
      */
     record Findings(
             int node,
@@ -85,7 +86,14 @@ public interface RepairPort {
             boolean leadsMetadata,
             boolean uncompared,
             long highestRangeId,
-            List<FenceSeen> fences) {}
+            List<FenceSeen> fences,
+            boolean replaying,
+            long gcThreshold) {
+
+        public Findings onlyServed() {
+            return new Findings(node, served, List.of(), List.of(), List.of(), false, false, 0, List.of(), false, 0);
+        }
+    }
 
     /** A period in which some keys cannot be read. It includes {@code since}, but not {@code until}. */
     record Closed(Span span, long since, long until) {}

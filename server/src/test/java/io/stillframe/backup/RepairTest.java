@@ -4,7 +4,6 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;
@@ -39,6 +38,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulator's {@code repair} scenario has the races. These are the operator's choices, and what they lead to. */
@@ -378,23 +378,113 @@ class RepairTest {
         }
     }
 
-    @Test
-    void theWindowHoldsEveryLostWriteAlthoughTheSurvivorsWallClockIsSlow() {
+    /** The survivor's own log shows that a clock is slow by more than its outage. */
+    @ParameterizedTest
+    @CsvSource({"60, true, this command's machine", "300, false, the last known cluster time"})
+    void aSlowWallClockIsRefusedAndOnceItIsSetTheWindowHoldsEveryLostWrite(
+            int slowSeconds, boolean operatorIsRight, String witness) {
         form(3);
+        long stamp = loseAWriteUnseenByASlowClock(slowSeconds, () -> {});
+        RepairRanges request = usual().withStoppedBy(
+                        operatorIsRight ? stamp : node(3).process().wallNanos());
+
+        assertThatThrownBy(() -> repair(request)).hasMessageContainingAll("the wall clock of node 3", witness);
+        machine(3).setWallError(Duration.ZERO);
+
+        assertThat(spanOfFirstKey(repair(request)).lostUntil()).isGreaterThan(stamp);
+    }
+
+    @Test
+    void aSmallLagBehindTheOperatorsClockIsWaitedOut() {
+        form(3);
+        destroy(1, 2);
+        pass(10);
+        long stoppedBy = node(3).process().wallNanos() + Duration.ofSeconds(9).toNanos();
+
+        assertThat(repair(usual().withStoppedBy(stoppedBy)).spans())
+                .isNotEmpty()
+                .allMatch(span -> span.lostUntil() > stoppedBy);
+    }
+
+    @Test
+    void aSchedulesBackupShowsThatAllClocksAreSlow() {
+        form(3);
+        schedule();
+        long stamp = loseAWriteUnseenByASlowClock(60, () -> cluster.call(new ScheduleCalls.PauseSchedule(1)));
+
+        assertThatThrownBy(() -> repair(usual())).hasMessageContainingAll("the newest backup", "start them again");
+        machine(3).setWallError(Duration.ZERO);
+        node(3).process().kill();
+        node(3).start();
+
+        assertThat(spanOfFirstKey(repair(usual())).lostUntil()).isGreaterThan(stamp);
+    }
+
+    private long loseAWriteUnseenByASlowClock(int slowSeconds, Runnable beforeTheWrite) {
         SimMachine survivor = machine(3);
         node(3).cutPower();
-        survivor.setWallError(Duration.ofMinutes(-5));
+        survivor.setWallError(Duration.ofSeconds(-slowSeconds));
         pass(120);
+        beforeTheWrite.run();
         cluster.write(List.of(key(0)), 33);
         long stamp = cluster.await(() -> cluster.client.get(key(0))).timestamp();
         destroy(1, 2);
         node(3).start();
+        pass(1);
+        return stamp;
+    }
 
-        long lostUntil = spanOfFirstKey(repair(usual())).lostUntil();
+    @Test
+    void aRetentionThatHasGoneBackErasesNoHistoryUntilItIsConfirmed() {
+        form(3);
+        cluster.set("history.retention", "1m");
+        long before = cluster.await(cluster.client::now);
+        cluster.write(List.of(key(0)), 33);
+        repairWithout(() -> cluster.set("history.retention", "24h"));
 
-        KnownIssue.expectedToFail(
-                "the end of the window",
-                () -> assertThat(lostUntil).as("the end of the window").isGreaterThanOrEqualTo(stamp));
+        pass(90);
+        assertThat(cluster.await(() -> cluster.client.getAsOf(key(0), before)).value())
+                .hasSize(100);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("history.retention"));
+
+        cluster.set("history.retention", "1m");
+        cluster.until(Admin.GetStatus::new, status -> status.gcThreshold() > before);
+    }
+
+    @Test
+    void aDroppedScheduleThatComesBackPrunesNothingUntilItIsResumed() {
+        form(3);
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1,
+                URI,
+                null,
+                "*/10 * * * * *",
+                null,
+                Duration.ofSeconds(40).toNanos(),
+                false,
+                false,
+                Pace.USUAL,
+                false));
+        pass(12);
+        BackupSummary first = archive.list().getFirst();
+        repairWithout(() -> cluster.call(new ScheduleCalls.DropSchedule(1)));
+
+        pass(90);
+        assertThat(archive.list()).contains(first);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("prune no backups"));
+
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        cluster.until(Admin.GetStatus::new, _ -> !archive.list().contains(first));
+    }
+
+    private void repairWithout(Runnable change) {
+        pass(2);
+        node(3).cutPower();
+        pass(3);
+        change.run();
+        destroy(1, 2);
+        node(3).start();
+        repair(usual());
     }
 
     private SimMachine machine(int id) {

@@ -76,7 +76,8 @@ class UsersTest {
     }
 
     @Test
-    void aRepairFromANodeThatMissedARevocationKeepsItOrTellsTheOperatorToCheckUsers() {
+    void aRepairFromANodeThatMissedARevocationServesTheUserOnlyOnceItIsSetAgain() {
+        letNodesRecogniseAnn();
         cluster.call(SET_ANN);
         TestNode survivor = cluster.withId(3);
         cluster.runFor(Duration.ofSeconds(3));
@@ -91,22 +92,39 @@ class UsersTest {
         RepairRanges repair = new RepairRanges(lost, null, null, false, false, true, false);
         cluster.eventually("the repair's end", () -> cluster.call(repair).waitingFor() == null);
 
-        boolean told = cluster.call(repair).toString().contains("user");
-        User ann = cluster.call(new ListUsers()).users().get("ann");
-        String reason = "the user is revoked, or the report speaks of users";
-        KnownIssue.expectedToFail(
-                reason,
-                () -> assertThat(told || User.REVOKED.equals(ann)).as(reason).isTrue());
+        assertThat(Futures.codeOf(catchThrowable(() -> readAsAnn(survivor)))).isEqualTo(ErrorCode.NOPERM);
+        assertThat(cluster.call(repair).notes()).anyMatch(note -> note.contains("user set"));
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("user set"));
+        assertThat(cluster.call(new ListUsers()).users().values())
+                .extracting(User::suspended)
+                .containsExactly(new User(SET_ANN.read(), SET_ANN.write(), false, false));
+
+        cluster.call(SET_ANN);
+
+        readAsAnn(survivor);
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("user set"));
     }
 
-    @Test
-    void aConfinedUserIsToldTheTimeAfterANodeDies() {
+    private void readAsAnn(TestNode node) {
+        SimProcess user = cluster.simulator
+                .newMachine("ann" + cluster.simulator.nowNanos())
+                .start();
+        Environment asAnn = TestNode.withNetwork(user, new UserNetwork(user.network(), "ann", true));
+        cluster.result(new AsyncClient(asAnn, user.newLoop("ann"), ClientOptions.of(node.address)).get(Key.of("a")));
+    }
+
+    private void letNodesRecogniseAnn() {
         for (TestNode node : cluster.nodes) {
             node.kill();
             node.network = network -> new UserNetwork(network, "ann", false);
             node.start();
             cluster.awaitServing();
         }
+    }
+
+    @Test
+    void aConfinedUserIsToldTheTimeAfterANodeDies() {
+        letNodesRecogniseAnn();
         cluster.call(SET_ANN);
         cluster.put("a", "1");
         SimProcess user = cluster.simulator.newMachine("ann").start();

@@ -20,6 +20,8 @@ public final class RepairCalls {
      *
      * @param from a collection to use in place of the schedules'
      * @param destroyed the operator's word that the lost nodes will never run again
+     * @param stoppedBy the caller's wall clock, in nanoseconds, when it began or was last told to wait; 0 if not given.
+     *     No window ends before that
      */
     public record RepairRanges(
             List<Integer> lost,
@@ -28,8 +30,20 @@ public final class RepairCalls {
             boolean withoutBackup,
             boolean acceptEmpty,
             boolean destroyed,
-            boolean dryRun)
+            boolean dryRun,
+            long stoppedBy)
             implements Directive<RepairReport> {
+        public RepairRanges(
+                List<Integer> lost,
+                @Nullable String from,
+                @Nullable String keyFile,
+                boolean withoutBackup,
+                boolean acceptEmpty,
+                boolean destroyed,
+                boolean dryRun) {
+            this(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, dryRun, 0);
+        }
+
         @Override
         public String subject() {
             return "repair";
@@ -51,7 +65,11 @@ public final class RepairCalls {
         }
 
         public RepairRanges withDryRun(boolean only) {
-            return new RepairRanges(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, only);
+            return new RepairRanges(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, only, stoppedBy);
+        }
+
+        public RepairRanges withStoppedBy(long wallNanos) {
+            return new RepairRanges(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, dryRun, wallNanos);
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,7 +50,11 @@ final class Diagnosis {
     private final Map<Long, List<Remnant>> byRange;
     private final Map<Integer, Set<Long>> buried = new HashMap<>();
 
-    Diagnosis(List<Findings> findings, List<Integer> lost) {
+    /** Nothing was asked about the keys that were served at first, so they must not pass for lost. */
+    private final List<Span> asked;
+
+    private Diagnosis(List<Findings> findings, List<Integer> lost, List<Span> asked) {
+        this.asked = asked;
         this.findings = findings;
         this.lost = lost;
         byRange = findings.stream()
@@ -61,7 +66,7 @@ final class Diagnosis {
 
     /** Asks three times, so that only the replicas of keys without a leaseholder are listed. */
     static CompletableFuture<Diagnosis> take(Cluster cluster, List<Integer> survivors, List<Integer> lost) {
-        Function<ExamineReplicas, CompletableFuture<Diagnosis>> askAll = call -> Futures.all(survivors.stream()
+        Function<ExamineReplicas, CompletableFuture<List<Findings>>> askAll = call -> Futures.all(survivors.stream()
                         .map(node -> cluster.call(node, call, TIMEOUT))
                         .toList())
                 .thenApply(answers -> {
@@ -69,26 +74,31 @@ final class Diagnosis {
                         throw new StillframeException(
                                 ErrorCode.UNAVAILABLE, "a node has answered at another's address");
                     }
-                    return new Diagnosis(answers, lost);
+                    return answers;
                 });
-        return askAll.apply(new ExamineReplicas(List.of(), List.of()))
-                .thenCompose(first -> askAll.apply(new ExamineReplicas(first.unserved(), List.of()))
-                        .thenCompose(second -> askAll.apply(
-                                new ExamineReplicas(first.unserved(), List.copyOf(second.byRange.keySet()))))
-                        .thenApply(third -> third.alsoServing(first)));
+        return askAll.apply(new ExamineReplicas(List.of(), List.of())).thenCompose(first -> {
+            List<Span> asked = unservedOf(List.of(Span.ALL), first);
+            return askAll.apply(new ExamineReplicas(asked, List.of()))
+                    .thenCompose(second -> askAll.apply(new ExamineReplicas(
+                            asked, List.copyOf(new Diagnosis(second, lost, asked).byRange.keySet()))))
+                    .thenApply(third -> new Diagnosis(third, lost, asked));
+        });
     }
 
-    /** Nothing was asked about the keys that were served at first, so they must not pass for lost. */
-    private Diagnosis alsoServing(Diagnosis first) {
-        List<Findings> both = new ArrayList<>(findings);
-        first.findings.forEach(node -> both.addFirst(
-                new Findings(node.node(), node.served(), List.of(), List.of(), List.of(), false, false, 0, List.of())));
-        return new Diagnosis(both, lost);
+    private static List<Span> unservedOf(List<Span> spans, List<Findings> findings) {
+        SpanSet rest = new SpanSet(spans);
+        findings.forEach(node -> node.served().forEach(rest::remove));
+        return rest.spans();
     }
 
     List<Span> unserved() {
-        SpanSet rest = new SpanSet(List.of(Span.ALL));
-        findings.forEach(node -> node.served().forEach(rest::remove));
+        return unservedOf(asked, findings);
+    }
+
+    /** The keys that are not dead, but whose transactions no leaseholder has named. */
+    List<Span> unexamined() {
+        SpanSet rest = new SpanSet(unservedOf(List.of(Span.ALL), findings));
+        dead().forEach(rest::remove);
         return rest.spans();
     }
 
@@ -155,6 +165,15 @@ final class Diagnosis {
                 .filter(Findings::uncompared)
                 .map(Findings::node)
                 .toList();
+    }
+
+    /** The nodes whose replicas do not show all that they know yet. */
+    List<Integer> replaying() {
+        return findings.stream().filter(Findings::replaying).map(Findings::node).toList();
+    }
+
+    long highest(ToLongFunction<Findings> figure) {
+        return findings.stream().mapToLong(figure).max().orElseThrow();
     }
 
     boolean hasLostMetadata() {

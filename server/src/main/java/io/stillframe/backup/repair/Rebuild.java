@@ -11,6 +11,7 @@ import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.Trace;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcome as planned, until it has an opening time
  * @param traces of the transactions that reached into these ranges from healthy ones
  * @param restores those that the outcome cuts
+ * @param unexamined the healthy keys of which the plan has no traces. Only its first row has them
  */
 record Rebuild(
         List<Integer> lost,
@@ -31,7 +33,12 @@ record Rebuild(
         Supply supply,
         Founded outcome,
         List<Trace> traces,
-        List<CutRestore> restores) {
+        List<CutRestore> restores,
+        List<Span> unexamined) {
+
+    Rebuild {
+        unexamined = Objects.requireNonNullElse(unexamined, List.of());
+    }
 
     String key() {
         return Term.rowKey(ranges.getFirst().id());
@@ -57,16 +64,17 @@ record Rebuild(
     }
 
     Rebuild with(Founded found) {
-        return new Rebuild(lost, node, ranges, survivor, supply, found, traces, restores);
+        return new Rebuild(lost, node, ranges, survivor, supply, found, traces, restores, unexamined);
     }
 
     Rebuild with(Supply other) {
-        return new Rebuild(lost, node, ranges, survivor, other.after(supply), outcome, traces, restores);
+        return new Rebuild(lost, node, ranges, survivor, other.after(supply), outcome, traces, restores, unexamined);
     }
 
     /** They are kept here, since a report outlasts the rows of jobs. */
     Rebuild namingRestores(JobsInRepair jobs) {
-        return new Rebuild(lost, node, ranges, survivor, supply, outcome, traces, jobs.cutIn(spans(), outcome));
+        return new Rebuild(
+                lost, node, ranges, survivor, supply, outcome, traces, jobs.cutIn(spans(), outcome), unexamined);
     }
 
     static List<CutRestore> restoresIn(List<Rebuild> rows, List<CutRestore> others) {

@@ -8,14 +8,17 @@ import io.stillframe.backup.restore.SpanWalk;
 import io.stillframe.backup.schedule.SchedulesInRepair;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
+import io.stillframe.meta.Protection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,8 +36,9 @@ final class Refoundings {
      *
      * @param forgotten the fences of restores that the group has lost track of
      * @param mustEndChains whether it has yet to keep every later backup from following an earlier one
+     * @param knownThrough the group had every change up to this time; 0 if that is not known
      */
-    record Row(long at, List<Integer> lost, List<FenceSeen> forgotten, boolean mustEndChains) {}
+    record Row(long at, List<Integer> lost, List<FenceSeen> forgotten, boolean mustEndChains, long knownThrough) {}
 
     private final Term term;
     private final SchedulesInRepair schedules;
@@ -45,11 +49,44 @@ final class Refoundings {
         this.schedules = schedules;
         table = term.leader().table(TABLE, Row.class);
         rows().filter(Row::mustEndChains).toList().forEach(this::endChains);
+        term.leader().addWarnings(this::unconfirmed);
+    }
+
+    /** What nobody can know after the loss of these nodes, if the group was refounded for it. */
+    List<String> notes(List<Integer> lost) {
+        return rowsWith(lost).min(Comparator.comparingLong(Row::at)).stream()
+                .map(row -> "The metadata group was rebuilt, and what it decided"
+                        + (row.knownThrough() == 0 ? "" : " after " + Timestamps.format(row.knownThrough()))
+                        + " is unknown. Check the users, settings, schedules and jobs. A restore or an import of that"
+                        + " time may be cut although it is not listed, if no remaining replica saw it.")
+                .flatMap(note -> Stream.concat(Stream.of(note), unconfirmed().stream()))
+                .toList();
+    }
+
+    private List<String> unconfirmed() {
+        List<String> notes = new ArrayList<>();
+        long users = term.leader().settings().users().values().stream()
+                .filter(user -> user.suspended() != null)
+                .count();
+        if (users > 0) {
+            notes.add("`range repair` has suspended " + users + " named users, whose rights may have been withdrawn."
+                    + " See `user list`, and run `user set` or `user revoke` for each.");
+        }
+        if (term.leader().protections().stream().map(Protection::owner).anyMatch(Protection.OF_REPAIR::equals)) {
+            notes.add("`range repair` may have lost a change of history.retention, so all history is kept while the"
+                    + " disks have room. Confirm the value with `config set history.retention`.");
+        }
+        if (!schedules.unconfirmed().isEmpty()) {
+            notes.add("`range repair` may have lost changes to schedules " + schedules.unconfirmed()
+                    + ", so they prune no backups. Run `schedule resume` or `schedule drop` for each.");
+        }
+        return notes;
     }
 
     /** The row that the group is refounded with. */
-    static Map<String, byte[]> note(long now, List<Integer> lost, List<FenceSeen> forgotten) {
-        return Map.of(TABLE + "/" + now, Json.toBytes(new Row(now, lost, forgotten, !forgotten.isEmpty())));
+    static Map<String, byte[]> note(long now, List<Integer> lost, List<FenceSeen> forgotten, long knownThrough) {
+        return Map.of(
+                TABLE + "/" + now, Json.toBytes(new Row(now, lost, forgotten, !forgotten.isEmpty(), knownThrough)));
     }
 
     /** Adds the restores whose ends were only in survivors' logs when the group was refounded. */
@@ -58,15 +95,16 @@ final class Refoundings {
         List<FenceSeen> forgotten = new ArrayList<>();
         schedules.jobs().giveUpUndoing(fences, now, left -> {
             forgotten.addAll(left);
-            endChains(new Row(now, lost, List.copyOf(forgotten), true));
+            endChains(new Row(now, lost, List.copyOf(forgotten), true, 0));
         });
     }
 
     /** A backup may have left out a forgotten restore's rows, and no incremental would know to take them in. */
     private void endChains(Row row) {
         long at = row.at();
-        Changes changes =
-                term.leader().changes().put(table, Long.toString(at), new Row(at, row.lost(), row.forgotten(), false));
+        Changes changes = term.leader()
+                .changes()
+                .put(table, Long.toString(at), new Row(at, row.lost(), row.forgotten(), false, row.knownThrough()));
         schedules.jobs().noteWindow("refounded-" + at, at, at, at, changes);
         schedules.unchainBefore(at, changes);
         changes.commit();
@@ -142,7 +180,11 @@ final class Refoundings {
     }
 
     private Stream<FenceSeen> forgottenWith(List<Integer> lost) {
-        return rows().filter(row -> !Collections.disjoint(row.lost(), lost)).flatMap(row -> row.forgotten().stream());
+        return rowsWith(lost).flatMap(row -> row.forgotten().stream());
+    }
+
+    private Stream<Row> rowsWith(List<Integer> lost) {
+        return rows().filter(row -> !Collections.disjoint(row.lost(), lost));
     }
 
     private Stream<Row> rows() {

@@ -27,6 +27,7 @@ import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
 import io.stillframe.range.RepairPort.Remnant;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -38,10 +39,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Takes an operator's repair as far as a metadata leader. It keeps nothing, so any node can take the next step. */
+/** Takes an operator's repair as far as a metadata leader. It stores nothing, so any node can take the next step. */
 public final class RepairDesk {
 
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    static final String CLUSTER_TIME = "cluster time to be known, and to pass the start of this command";
 
     /** Even destroyed nodes get this long: their promises lapse, and the tries that have their votes end. */
     private static final Duration SETTLING = Duration.ofSeconds(5);
@@ -55,17 +57,21 @@ public final class RepairDesk {
             ClusterView view,
             long highestRangeId,
             List<Integer> lost,
-            List<FenceSeen> fences)
+            List<FenceSeen> fences,
+            long gcThreshold,
+            long knownThrough)
             implements Call<Call.Ok> {}
 
     private final Cluster cluster;
     private final Ranges ranges;
     private final Archives archives;
+    private final Elections elections;
 
     private RepairDesk(Cluster cluster, Ranges ranges, Archives archives) {
         this.cluster = cluster;
         this.ranges = ranges;
         this.archives = archives;
+        this.elections = new Elections(cluster.loop());
     }
 
     /** Has this node take its part in repairs. */
@@ -97,13 +103,18 @@ public final class RepairDesk {
         }
         return surveyOnceSettled(request)
                 .thenCompose(loss -> Diagnosis.take(cluster, loss.survivors(), loss.lost())
-                        .thenCompose(diagnosis -> advance(request, loss, diagnosis)));
+                        .thenCompose(diagnosis -> Witnesses.hear(cluster, loss.survivors())
+                                .thenCompose(witnesses -> advance(request, loss, diagnosis, witnesses))));
     }
 
-    private CompletableFuture<RepairReport> advance(RepairRanges request, Loss loss, Diagnosis diagnosis) {
+    private CompletableFuture<RepairReport> advance(
+            RepairRanges request, Loss loss, Diagnosis diagnosis, Witnesses witnesses) {
         boolean needed = diagnosis.hasLostMetadata() || !diagnosis.dead().isEmpty() || diagnosis.hasObstructedHeir();
         if (needed && !request.destroyed()) {
             requireThatWaitingHelps(loss, diagnosis);
+        }
+        if (needed || isHindered(loss, diagnosis)) {
+            witnesses.requireAgreement("the clock of this command's machine", request.stoppedBy());
         }
         Duration silence = request.destroyed() ? SETTLING : Timelines.HOLDOVER;
         long waitSeconds = Math.max(
@@ -119,7 +130,7 @@ public final class RepairDesk {
         }
         if (request.dryRun() || !loss.banned()) {
             // Whatever can be refused is refused before the ban, which is for good.
-            return preview(request, loss, diagnosis)
+            return preview(request, loss, diagnosis, witnesses)
                     .thenCompose(plan -> request.dryRun() || !needed || plan.waitingFor() == null
                             ? completedFuture(waiting(plan, needed ? waitSeconds : 0, plan.waitingFor()))
                             : survey(request, true)
@@ -129,13 +140,28 @@ public final class RepairDesk {
             return completedFuture(
                     waiting(request, waitSeconds, "the time after which the lost nodes could no longer answer"));
         }
+        if (needed && !diagnosis.replaying().isEmpty()) {
+            return completedFuture(waiting(request, 0, "nodes " + diagnosis.replaying() + " to replay their logs"));
+        }
+        boolean timeHasPassed = clock().mayStampWrites() && clock().hasPassed(request.stoppedBy());
+        if (needed && !timeHasPassed) {
+            return completedFuture(waiting(request, 0, CLUSTER_TIME));
+        }
         if (diagnosis.hasLostMetadata()) {
+            if (elections.awaitsAny(diagnosis)) {
+                return completedFuture(waiting(request, 0, Elections.AWAITED));
+            }
             return refound(loss, diagnosis)
                     .thenApply(_ -> waiting(request, 0, "the new metadata group to elect its leader"));
         }
-        boolean proven = waitSeconds == 0 && (needed || request.destroyed());
+        boolean proven = waitSeconds == 0 && timeHasPassed && (needed || request.destroyed());
         return cluster.callLeader(new Loss.RemoveBanned(loss.lost()))
-                .thenCompose(_ -> cluster.callLeader(new RepairLeader.AdvanceRepair(request, loss, proven)));
+                .thenCompose(_ ->
+                        cluster.callLeader(new RepairLeader.AdvanceRepair(request.withStoppedBy(0), loss, proven)));
+    }
+
+    private ClusterClock clock() {
+        return ranges.timelines().clock();
     }
 
     /** Whether a range that still has a majority may be waiting for a lost node, to vouch for a disk or to confirm a replica. */
@@ -179,7 +205,8 @@ public final class RepairDesk {
         return cluster.call(cluster.nodeId(), new Loss.SurveyLoss(request.lost(), ban), CALL_TIMEOUT);
     }
 
-    private CompletableFuture<RepairReport> preview(RepairRanges request, Loss loss, Diagnosis diagnosis) {
+    private CompletableFuture<RepairReport> preview(
+            RepairRanges request, Loss loss, Diagnosis diagnosis, Witnesses witnesses) {
         RepairRanges dryRun = request.withDryRun(true);
         if (diagnosis.hasMetadataLeader()) {
             return cluster.callLeader(new RepairLeader.AdvanceRepair(dryRun, loss, false));
@@ -191,8 +218,9 @@ public final class RepairDesk {
                     ErrorCode.ERR,
                     "no replica of the metadata group is left, so the schedules are unknown. Name the cluster's collection with --from, or repair --without-backup");
         }
-        return Supply.find(archives, cluster.clusterId(), dryRun, List.of(), 0, ranges.now())
+        return Supply.find(archives, cluster.clusterId(), dryRun, List.of(), 0, 0)
                 .thenApply(supply -> {
+                    witnesses.requireAgreement(Witnesses.BACKUP, supply.through());
                     RepairPlanner planner = new RepairPlanner(diagnosis, List.of());
                     List<String> notes = new ArrayList<>(supply.notes());
                     if (diagnosis.hasLostMetadata()) {
@@ -201,6 +229,8 @@ public final class RepairDesk {
                                                 "The metadata group is rebuilt from node " + remnant.node() + ".")
                                         .orElse(
                                                 "The metadata group starts again, without jobs and schedules. Create the schedules again."));
+                        notes.add(
+                                "Its last changes may be lost, so any named users are suspended until you set their rights again. With TLS, run the repair with the admin role's certificate, not a user's.");
                     }
                     if (usesSchedules) {
                         notes.add(
@@ -245,28 +275,32 @@ public final class RepairDesk {
                         .orElse(0),
                 Math.max(
                         highest + RepairPlanner.GENERATION_LEAP,
-                        Duration.ofNanos(ranges.now()).toMillis()),
+                        Duration.ofNanos(clock().stamp()).toMillis()),
                 loss.view(),
-                diagnosis.findings.stream()
-                        .mapToLong(Findings::highestRangeId)
-                        .max()
-                        .orElseThrow(),
+                diagnosis.highest(Findings::highestRangeId),
                 loss.lost(),
-                diagnosis.fences());
+                diagnosis.fences(),
+                diagnosis.highest(Findings::gcThreshold),
+                metadataSurvivor(diagnosis).map(Remnant::sealedAt).orElse(0L));
         return cluster.call(node, order, CALL_TIMEOUT);
     }
 
     private CompletableFuture<Call.Ok> refoundHere(RefoundMetadata order) {
+        long now = clock().present();
+        if (now == ClusterClock.UNKNOWN) {
+            return Futures.failed(
+                    ErrorCode.UNAVAILABLE, "node " + cluster.nodeId() + " does not know cluster time yet");
+        }
         RangeDescriptor group = new RangeDescriptor(
                 RangeDescriptor.META_ID, order.epoch(), Span.ALL, List.of(cluster.nodeId()), List.of(), false);
         return ranges.repairs()
                 .refoundMeta(group, order.formerGeneration(), order.epoch(), rows -> {
-                    Map<String, byte[]> amended =
-                            Refounding.amendments(rows, group, order.view(), order.highestRangeId());
-                    long now = ranges.now();
+                    Map<String, byte[]> amended = Refounding.amendments(
+                            rows, group, order.view(), order.highestRangeId(), order.gcThreshold());
+                    amended.putAll(SchedulesInRepair.amendments(rows));
                     RefoundedJobs jobs = new RefoundedJobs(rows, order.fences(), Refounding.ID_MARGIN, now);
                     amended.putAll(jobs.amendments());
-                    amended.putAll(Refoundings.note(now, order.lost(), jobs.forgotten()));
+                    amended.putAll(Refoundings.note(now, order.lost(), jobs.forgotten(), order.knownThrough()));
                     return amended;
                 })
                 .thenApply(_ -> new Call.Ok());

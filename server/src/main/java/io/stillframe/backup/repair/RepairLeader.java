@@ -47,7 +47,7 @@ final class RepairLeader {
         this.schedules = schedules;
         this.refoundings = new Refoundings(term, schedules);
         this.rebuilds = new Rebuilds(term, schedules, refoundings.latest());
-        this.elections = new Elections(term);
+        this.elections = new Elections(term.cluster().loop());
     }
 
     CompletableFuture<RepairReport> advance(AdvanceRepair call) {
@@ -59,6 +59,13 @@ final class RepairLeader {
 
     private CompletableFuture<RepairReport> step(RepairRanges request, Loss loss, boolean stopped) {
         if (!request.dryRun()) {
+            if (!term.clockIsSet().getAsBoolean()) {
+                return completedFuture(report(request, RepairDesk.CLUSTER_TIME));
+            }
+            if (loss.settingsVersion() != null
+                    && loss.settingsVersion() < term.leader().settings().version()) {
+                return completedFuture(report(request, "every node to have the users and settings"));
+            }
             rebuilds.giveUpOn(loss.lost());
         }
         if (!rebuilds.unfinished().isEmpty()) {
@@ -87,7 +94,7 @@ final class RepairLeader {
                                         restless.get().range().id())));
             }
             if (stopped && !request.dryRun() && elections.awaitsAny(diagnosis)) {
-                return completedFuture(report(request, "the ranges that keep a majority to elect their leaders"));
+                return completedFuture(report(request, Elections.AWAITED));
             }
             RepairPlanner planner = new RepairPlanner(
                     diagnosis,
@@ -183,12 +190,18 @@ final class RepairLeader {
     private CompletableFuture<Supply> supply(RepairRanges request) {
         String clusterId = term.cluster().clusterId();
         return Supply.find(
-                term.archives(),
-                clusterId,
-                request,
-                schedules.collections(),
-                term.leader().gcThreshold(),
-                term.time());
+                        term.archives(),
+                        clusterId,
+                        request,
+                        schedules.collections(),
+                        term.leader().gcThreshold(),
+                        term.time())
+                .thenApply(supply -> {
+                    if (term.clockIsSet().getAsBoolean()) {
+                        Witnesses.requireNotBehind(term.time(), Witnesses.BACKUP, supply.through());
+                    }
+                    return supply;
+                });
     }
 
     private CompletableFuture<RepairReport> conclude(RepairRanges request, Diagnosis diagnosis) {
@@ -230,8 +243,32 @@ final class RepairLeader {
                 Rebuild.report(rows),
                 waitingFor == null ? CutTransactions.in(rows) : List.of(),
                 Rebuild.restoresIn(rows, refoundings.cutWith(request.lost(), rows)),
-                elections.notes(),
+                unknowns(request.lost(), rows),
                 0,
                 waitingFor);
+    }
+
+    /** Says what the report cannot list. */
+    private List<String> unknowns(List<Integer> lost, List<Rebuild> rows) {
+        List<String> notes = new ArrayList<>();
+        if (!rows.isEmpty()) {
+            notes.add(
+                    "A transaction that finished inside a window may have lost only its part in that span. No survivor knows of that part, so it is not listed.");
+        }
+        rows.stream()
+                .flatMap(row -> row.unexamined().stream())
+                .distinct()
+                .forEach(
+                        span -> notes.add(
+                                "The keys " + span
+                                        + " had no leader when the repair began. Their unfinished transactions may be cut in half, and are not listed."));
+        if (term.leader().unsettledPeriods().stream()
+                .anyMatch(period -> rows.stream()
+                        .anyMatch(row -> period.contains(row.outcome().openedAt())))) {
+            notes.add(
+                    "Most wall clocks did not confirm cluster time at the repair. If it was slow, the end of the windows is unknown: take every later write from before the repair as lost too, start feeds again with a scan, and take a full in each collection.");
+        }
+        notes.addAll(refoundings.notes(lost));
+        return notes;
     }
 }

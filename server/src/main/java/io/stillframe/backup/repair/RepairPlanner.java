@@ -110,7 +110,8 @@ final class RepairPlanner {
                     supply,
                     expected,
                     tracesInto(lot.spans()),
-                    List.of()));
+                    List.of(),
+                    rows.isEmpty() ? diagnosis.unexamined() : List.of()));
         }
         return rows;
     }

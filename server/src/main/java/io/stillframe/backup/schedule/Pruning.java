@@ -100,11 +100,12 @@ final class Pruning {
                 readBacks.computeIfAbsent(schedule.id(), id -> new ReadBacks(term, crews.of(schedule), id, "pruning"));
         Evidence evidence = reading.evidence();
         String beingProved = store.proofsOf(schedule.id()).beingProved();
+        boolean prunes = schedule.keepNanos() > 0 && !schedule.paused() && !store.isUnconfirmed(schedule.id());
         term.archives()
                 .call(schedule.location(), archive -> {
                     DestinationCheck.requireCollection(archive, schedule.location());
                     boolean pruned = false;
-                    if (schedule.keepNanos() > 0 && !schedule.paused()) {
+                    if (prunes) {
                         long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
                         pruned = prune(
                                 schedule,

@@ -155,6 +155,7 @@ final class ScheduleDesk {
                         }
                     }
                     store.move(find(schedule.id()).withPaused(false), claimed);
+                    store.confirm(schedule.id(), term.leader().changes()).commit();
                     return completedFuture(view.describe(find(schedule.id())));
                 });
     }

@@ -23,7 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of schedules, and which of them may disagree with their collections. */
 final class ScheduleStore implements SavedSchedules {
+    static final String SCHEDULES = "schedules.1";
+
+    /** The schedules that may have been paused or dropped in changes that a repair has lost. */
+    static final String UNCONFIRMED = "unconfirmed-schedules.1";
+
     private final Term term;
+    private final MetaTable<Boolean> unconfirmed;
     private final MetaTable<Schedule> schedules;
     private final MetaTable<Reach> reaches;
     private final MetaTable<DueMerge> merges;
@@ -33,7 +39,8 @@ final class ScheduleStore implements SavedSchedules {
 
     ScheduleStore(Term term) {
         this.term = term;
-        this.schedules = term.leader().table("schedules.1", Schedule.class);
+        this.schedules = term.leader().table(SCHEDULES, Schedule.class);
+        this.unconfirmed = term.leader().table(UNCONFIRMED, Boolean.class);
         this.reaches = term.leader().table("reaches.1", Reach.class);
         this.merges = term.leader().table("due-merges.1", DueMerge.class);
         this.proofs = new ProofLedger.Tables(term.leader());
@@ -137,8 +144,16 @@ final class ScheduleStore implements SavedSchedules {
         put(schedule, term.leader().changes()).commit();
     }
 
+    boolean isUnconfirmed(long id) {
+        return unconfirmed.get(Term.rowKey(id)) != null;
+    }
+
+    Changes confirm(long id, Changes changes) {
+        return isUnconfirmed(id) ? changes.delete(unconfirmed, Term.rowKey(id)) : changes;
+    }
+
     void delete(long id) {
-        Changes changes = term.leader().changes();
+        Changes changes = confirm(id, term.leader().changes());
         ReadBacks.forget(term, id, changes);
         Schedule schedule = find(id);
         if (schedule != null && schedule.merges()) {

@@ -4,7 +4,10 @@ import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.JobsInRepair;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
+import io.stillframe.protocol.Json;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** What a repair of ranges needs of the schedules, and does to them. */
 public final class SchedulesInRepair {
@@ -17,6 +20,24 @@ public final class SchedulesInRepair {
         this.jobs = new JobsInRepair(coordinator);
         this.store = store;
         this.continuous = continuous;
+    }
+
+    /** The rows that keep the schedules of a refounded metadata group from pruning. */
+    public static Map<String, byte[]> amendments(Map<String, byte[]> rows) {
+        return rows.keySet().stream()
+                .filter(name -> name.startsWith(ScheduleStore.SCHEDULES + "/"))
+                .collect(Collectors.toMap(
+                        name -> ScheduleStore.UNCONFIRMED + name.substring(ScheduleStore.SCHEDULES.length()),
+                        _ -> Json.toBytes(true)));
+    }
+
+    /** The ids of those that would prune, had an operator confirmed them. */
+    public List<Long> unconfirmed() {
+        return store.all().stream()
+                .filter(schedule -> schedule.keepNanos() > 0)
+                .map(Schedule::id)
+                .filter(store::isUnconfirmed)
+                .toList();
     }
 
     public JobsInRepair jobs() {

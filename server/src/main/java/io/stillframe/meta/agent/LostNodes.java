@@ -199,6 +199,10 @@ public final class LostNodes {
                 answers.stream().anyMatch(Testimony::awaited),
                 answers.stream().allMatch(Testimony::banned),
                 answers.stream().mapToLong(Testimony::silentNanos).min().orElseThrow(),
-                answers.stream().anyMatch(Testimony::mayKeepTime));
+                answers.stream().anyMatch(Testimony::mayKeepTime),
+                answers.stream()
+                        .mapToLong(answer -> answer.settings().version())
+                        .min()
+                        .orElseThrow());
     }
 }

@@ -31,7 +31,9 @@ final class History {
         long wanted = now - retention.toNanos();
         for (Protection stored : rows.protections()) {
             Protection protection = stored.under(retention);
-            boolean dispensable = protection.followsRetention() && protection.timestamp() < now - retention.toNanos();
+            boolean dispensable =
+                    (protection.followsRetention() || protection.owner().equals(Protection.OF_REPAIR))
+                            && protection.timestamp() < now - retention.toNanos();
             if (protection.expiresAt() <= now || (dispensable && shortOfSpace.getAsBoolean())) {
                 changes.release(protection.owner());
             } else {

@@ -58,6 +58,9 @@ final class JobLeader implements MetaLeader {
     private Supplier<@Nullable Double> unprovedAge = () -> null;
     private volatile long durableGcThreshold;
 
+    /** As the term began. Any thread may ask. */
+    final boolean doubtsRetention;
+
     /** The control loop makes it, and then leaves it to the other. */
     JobLeader(JobHost cluster, Leader control, MetaLease lease) {
         this.cluster = cluster;
@@ -65,6 +68,7 @@ final class JobLeader implements MetaLeader {
         rows = new Rows(lease, cluster.loop());
         ended = Futures.on(cluster.loop(), lease.ended());
         durableGcThreshold = rows.gcThreshold();
+        doubtsRetention = rows.protections().stream().map(Protection::owner).anyMatch(Protection.OF_REPAIR::equals);
     }
 
     void start(LongSupplier clock) {
@@ -90,6 +94,10 @@ final class JobLeader implements MetaLeader {
 
     Call<?> unwrap(Internal.AskLeader request) {
         return handlers.unwrap(request);
+    }
+
+    CompletableFuture<Call.Ok> confirmRetention() {
+        return rows.changes().release(Protection.OF_REPAIR).commit().thenApply(_ -> new Call.Ok());
     }
 
     CompletableFuture<Report> report() {

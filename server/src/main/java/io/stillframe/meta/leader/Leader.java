@@ -165,6 +165,14 @@ public final class Leader {
         return rows.changes().put(settingsTable, CURRENT, next).commit();
     }
 
+    /** An operator's word on the retention also ends the hold of a repair. */
+    CompletableFuture<?> set(String name, String value) {
+        CompletableFuture<Void> changed = change(settings.with(name, value));
+        return jobs.doubtsRetention && name.equals(Setting.HISTORY_RETENTION.name())
+                ? changed.thenCompose(_ -> Futures.on(loop, onJobsLoop(jobs::confirmRetention)))
+                : changed;
+    }
+
     /** Like a job's own commits, this does not fail while the lease has lapsed and the term goes on. */
     <R> CompletableFuture<R> answerJob(Call<R> call) {
         return handlers.answer(call);

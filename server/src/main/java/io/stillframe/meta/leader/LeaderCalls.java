@@ -244,7 +244,7 @@ public final class LeaderCalls {
     }
 
     private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
-        return leader.change(leader.settings().with(call.name(), call.value()))
+        return leader.set(call.name(), call.value())
                 .thenCompose(_ -> nudgeAll())
                 .thenApply(_ -> Setting.named(call.name()).describe(call.value()));
     }

@@ -1,9 +1,11 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.access.User;
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Protection;
 import io.stillframe.meta.Settings;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.RangeDescriptor;
@@ -26,9 +28,13 @@ public final class Refounding {
 
     private Refounding() {}
 
-    /** The rows to set. */
+    /** The rows to set. Some store has collected history up to {@code gcThreshold}. */
     public static Map<String, byte[]> amendments(
-            SortedMap<String, byte[]> rows, RangeDescriptor group, ClusterView view, long highestRangeId) {
+            SortedMap<String, byte[]> rows,
+            RangeDescriptor group,
+            ClusterView view,
+            long highestRangeId,
+            long gcThreshold) {
         Map<String, byte[]> set = new TreeMap<>();
         BiConsumer<String, Object> put = (name, row) -> set.put(name, Json.toBytes(row));
         String numbers = Rows.NUMBERS + "/";
@@ -44,10 +50,12 @@ public final class Refounding {
         long reserved = read(rows, numbers + DirectoryStore.IDS_RESERVED, Long.class, 0L);
         put.accept(numbers + DirectoryStore.IDS_RESERVED, Math.max(reserved, highestRangeId) + ID_MARGIN);
         String settings = Leader.SETTINGS + "/" + Leader.CURRENT;
-        if (view.settings().version()
-                > read(rows, settings, Settings.class, Settings.DEFAULTS).version()) {
-            put.accept(settings, view.settings());
-        }
+        Settings logged = read(rows, settings, Settings.class, Settings.DEFAULTS);
+        put.accept(settings, doubted(view.settings().version() > logged.version() ? view.settings() : logged));
+        long collected = Math.max(gcThreshold, read(rows, numbers + History.THRESHOLD, Long.class, 0L));
+        put.accept(
+                Rows.PROTECTIONS + "/" + Protection.OF_REPAIR,
+                new Protection(Protection.OF_REPAIR, collected, Protection.NEVER));
         long version = view.members().stream().mapToLong(Member::version).max().orElse(0) + ID_MARGIN;
         for (Member known : view.members()) {
             String name = Members.TABLE + "/" + known.id();
@@ -56,6 +64,13 @@ public final class Refounding {
             put.accept(name, (storedIsNewer ? stored : known).withVersion(++version));
         }
         return set;
+    }
+
+    /** No survivor can know that it has missed no cut in a user's rights. */
+    private static Settings doubted(Settings found) {
+        SortedMap<String, User> users = new TreeMap<>(found.users());
+        users.replaceAll((_, user) -> user.suspend());
+        return new Settings(found.version() + ID_MARGIN, found.changed(), found.borrowed(), users);
     }
 
     private static <T> T read(Map<String, byte[]> rows, String name, Class<T> type, T otherwise) {

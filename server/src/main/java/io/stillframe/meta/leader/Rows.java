@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's rows in one term. They change in memory at once, and in the metadata group's log in the same order. */
 final class Rows {
+    static final String PROTECTIONS = "meta.protections";
     static final String NUMBERS = "meta.numbers";
     static final long FORMAT_VERSION = 1;
     static final String FORMAT = "format";
@@ -38,7 +39,7 @@ final class Rows {
         numbers = table(NUMBERS, Long.class);
         Invariants.check(
                 number(FORMAT) <= FORMAT_VERSION, "the metadata was written by a newer Stillframe: upgrade this node");
-        protections = table("meta.protections", Protection.class);
+        protections = table(PROTECTIONS, Protection.class);
     }
 
     <T> MetaTable<T> table(String name, Class<T> rowType) {

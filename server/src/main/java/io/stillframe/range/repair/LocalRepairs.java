@@ -82,7 +82,9 @@ public final class LocalRepairs implements RepairPort {
                     leadsMetadata,
                     !shop.damage().needs().uncompared().isEmpty(),
                     highestRange,
-                    fences));
+                    fences,
+                    replaying,
+                    shop.store().gcThreshold()));
         });
     }
 
@@ -180,7 +182,7 @@ public final class LocalRepairs implements RepairPort {
             LogPosition position = new LogPosition(
                     epoch,
                     epoch,
-                    Math.max(former.log.lastTimestamp(), shop.clock().now()));
+                    Math.max(former.log.lastTimestamp(), shop.clock().stamp()));
             RangeState heir = Heirs.of(group, position, null, new Holds(), List.of(), List.of());
             return holding(
                     former,
