@@ -183,8 +183,10 @@ final class RepairCommand extends ClusterAction {
             return List.of();
         }
         Table table = new Table("JOB", "START", "END");
-        cut.forEach(
-                restore -> table.row(restore.job(), bound(restore.start(), "(first)"), bound(restore.end(), "(last)")));
+        cut.forEach(restore -> table.row(
+                restore.job() == CutRestore.UNKNOWN_JOB ? "unknown" : restore.job(),
+                bound(restore.start(), "(first)"),
+                bound(restore.end(), "(last)")));
         return List.of(
                 "These restores or imports may keep only some of their rows. Run them again after the repair:",
                 table.toString());

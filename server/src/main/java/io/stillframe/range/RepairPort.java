@@ -116,10 +116,11 @@ public interface RepairPort {
      * @param restores the fate of any other is unknown
      * @param losses the periods of which earlier repairs may have lost versions
      * @param forgottenUntil repairs before this time may be missing from those
+     * @param gated whether the cluster has yet to be restored, so that its gate must stay shut
      */
-    record Past(List<Restore> restores, List<Closed> losses, long forgottenUntil) {
+    record Past(List<Restore> restores, List<Closed> losses, long forgottenUntil, boolean gated) {
 
-        public static final Past NONE = new Past(List.of(), List.of(), 0);
+        public static final Past NONE = new Past(List.of(), List.of(), 0, false);
     }
 
     /**
@@ -195,6 +196,9 @@ public interface RepairPort {
     }
 
     CompletableFuture<Findings> examine(List<Span> spans, List<Long> rangeIds);
+
+    /** Has these replicas read from end to end. Says at once whether that is over, and has met no damage. */
+    CompletableFuture<Boolean> readThrough(List<Long> rangeIds);
 
     /** Present if a site whose first range has this id was ever founded here. */
     CompletableFuture<Optional<Founded>> founded(long rangeId);

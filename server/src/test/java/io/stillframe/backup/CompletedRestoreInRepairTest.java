@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
@@ -21,6 +20,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.jobs.Phase;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
@@ -294,19 +294,69 @@ class CompletedRestoreInRepairTest {
     }
 
     @Test
-    void itNamesOneThatNoRemainingReplicaSaw() {
+    void oneThatNoRemainingReplicaSawLiesInsideTheWindowAndTheReportSaysThatJobsAreUnknown() {
         form();
         pass(2);
         Stream.of(1, 4).forEach(id -> node(id).cutPower());
         cluster.completed(cluster.startReplace(full, "key/"));
+        List<Version> rows = cluster.await(() -> cluster.client.scan(Span.ALL, Request.LATEST, 1000))
+                .rows();
         Stream.of(2, 3, 5, 6).forEach(id -> node(id).cutPower());
         Stream.of(1, 4).forEach(id -> node(id).start());
 
-        List<CutRestore> named = repair(2, 3, 5, 6).restores();
+        RepairReport report = repair(2, 3, 5, 6);
 
-        KnownIssue.expectedToFail(
-                "the named restores",
-                () -> assertThat(named).as("the named restores").isNotEmpty());
+        RepairedSpan span = report.spans().getFirst();
+        assertThat(rows)
+                .isNotEmpty()
+                .allMatch(row -> span.exactThrough() < row.timestamp() && row.timestamp() <= span.lostUntil());
+        assertThat(report.notes()).anyMatch(note -> note.contains("import") && note.contains("not listed"));
+    }
+
+    @Test
+    void itNamesTheKeysOfOneThatOnlyABackupSawRunning() {
+        form();
+        pass(2);
+        Stream.of(1, 4).forEach(id -> node(id).cutPower());
+        JobInfo restore = startSlowRestore();
+        cluster.completed(cluster.startIncremental());
+        cluster.hurry(restore);
+
+        RepairReport report = repairFromBackupsOnNodes1And4();
+
+        assertThat(cluster.contents()).isEmpty();
+        assertThat(report.restores())
+                .containsExactly(new CutRestore(CutRestore.UNKNOWN_JOB, Key.of("key/"), Key.of("key0")));
+    }
+
+    @Test
+    void aRunningRollbackWhoseCancelIsLostWaitsForTheOperator() {
+        form();
+        JobInfo rollback = startSlowRestore();
+        node(1).cutPower();
+        pass(3);
+        Stream.of(4, 5, 6)
+                .forEach(id -> node(id).process().pause(Duration.ofSeconds(5).toNanos()));
+        Stream.of(2, 3)
+                .forEach(from -> Stream.of(4, 5, 6)
+                        .forEach(to -> simulator
+                                .network()
+                                .block(
+                                        node(from).process().machine(),
+                                        node(to).process().machine())));
+        cluster.await(() ->
+                cluster.client.call(node(2).address(), new JobCalls.CancelJob(rollback.job()), Duration.ofSeconds(30)));
+        Stream.of(2, 3).forEach(id -> node(id).cutPower());
+        node(1).start();
+
+        RepairReport report = repair(2, 3);
+        cluster.set("restore.rate", "unlimited");
+        pass(30);
+
+        assertThat(cluster.show(rollback).state()).isEqualTo(JobState.PAUSED);
+        assertThat(report.notes()).anyMatch(note -> note.contains("job cancel"));
+        cluster.ended(cluster.call(new JobCalls.CancelJob(rollback.job())));
+        assertThat(cluster.contents()).isEmpty();
     }
 
     /** The destination stays down. */
@@ -320,12 +370,12 @@ class CompletedRestoreInRepairTest {
         return rollback;
     }
 
-    private void repairFromBackupsOnNodes1And4() {
+    private RepairReport repairFromBackupsOnNodes1And4() {
         List<Integer> lost = List.of(2, 3, 5, 6);
         lost.forEach(id -> node(id).cutPower());
         Stream.of(1, 4).forEach(id -> node(id).start());
         RepairRanges request = new RepairRanges(lost, TestCluster.URI, null, false, false, true, false);
-        cluster.until(() -> request, report -> report.waitingFor() == null);
+        return cluster.until(() -> request, report -> report.waitingFor() == null);
     }
 
     /** The keys are backed up and then deleted. They are on nodes 4 to 6, and the last of those leads. */

@@ -2,21 +2,21 @@ package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,21 +63,38 @@ class RestoredClusterInRepairTest {
         cluster.completed(cluster.startIncremental());
     }
 
-    @Test
-    void aStandbyThatLostAMajorityIsRepairedOnceItsJobIsCancelled() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStandbyThatLostAMajorityIsRepairedOnceItsJobIsCancelled(boolean cancelledBefore) {
         form(3);
-        JobInfo standby = cluster.untilWaitingFor(
-                cluster.call(new JobCalls.RestoreCluster(
-                        cluster.newRequestId(), TestCluster.URI, null, JobCalls.NEWEST, null, true)),
-                "next backup");
-        cluster.ended(cluster.call(new JobCalls.CancelJob(standby.job())));
+        JobInfo standby = follow();
+        JobCalls.CancelJob cancel = new JobCalls.CancelJob(standby.job());
+        if (cancelledBefore) {
+            cluster.ended(cluster.call(cancel));
+        }
         simulator.runFor(Duration.ofSeconds(2));
         List<Integer> lost = List.of(2, 3);
         lost.forEach(id -> node(id).cutPower());
+        if (!cancelledBefore) {
+            assertThatThrownBy(() -> repair(lost, null)).hasMessageContaining("job cancel " + standby.job());
+            cluster.call(cancel);
+        }
 
-        Throwable refusal = catchThrowable(() -> repair(lost, null));
+        repair(lost, null);
 
-        KnownIssue.expectedToFail("restore end", () -> assertThat(refusal).isNull());
+        assertThat(cluster.ended(standby).state()).isEqualTo(JobState.CANCELLED);
+        assertThatThrownBy(() -> cluster.await(() -> cluster.client.get(TestCluster.key(0))))
+                .matches(failure -> Futures.codeOf(failure) == ErrorCode.RESTORING);
+        cluster.completed(cluster.call(new JobCalls.PromoteJob(follow().job(), false)));
+        assertThat(cluster.contents()).isEqualTo(saved);
+        takeOverTheCollection();
+    }
+
+    private JobInfo follow() {
+        return cluster.untilWaitingFor(
+                cluster.call(new JobCalls.RestoreCluster(
+                        cluster.newRequestId(), TestCluster.URI, null, JobCalls.NEWEST, null, true)),
+                "next backup");
     }
 
     private void form(int nodes) {

@@ -139,5 +139,8 @@ public final class RepairCalls {
             @JsonFormat(shape = JsonFormat.Shape.STRING) long timestamp, List<Key> keys) {}
 
     /** A restore or an import that was not undone, and of whose rows between these keys only some may stand. */
-    public record CutRestore(long job, Key start, Key end) {}
+    public record CutRestore(long job, Key start, Key end) {
+        /** Only the backups tell of it, and they give no id. */
+        public static final long UNKNOWN_JOB = 0;
+    }
 }

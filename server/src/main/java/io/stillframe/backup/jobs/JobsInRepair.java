@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RepairCalls.CutRestore;
 import io.stillframe.meta.Changes;
@@ -17,7 +18,9 @@ import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.Restore;
 import io.stillframe.range.state.FenceToken;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,17 +34,42 @@ public record JobsInRepair(Coordinator coordinator) {
         return coordinator.times().windows;
     }
 
-    /** No backup runs behind the gate, so one of this cluster's own shows that it had opened. */
-    public void requireRestored(long newestOwnBackup) {
-        if (coordinator.provenance().isGated() && newestOwnBackup == 0) {
+    public boolean isGated() {
+        return coordinator.provenance().isGated();
+    }
+
+    /**
+     * Refuses unless it is clear whether the new ranges may serve. No backup runs behind the gate, so one of this cluster's
+     * own shows that it had opened. Once its restore is given up, the gate stays shut, which version 0.7.0 cannot build.
+     */
+    public void requireKnownGate(long newestOwnBackup, boolean canStayShut) {
+        Optional<Job> last = coordinator.all().stream()
+                .filter(job -> job.order().restoresAllKeys())
+                .max(Comparator.comparingLong(Job::id))
+                .filter(_ -> canStayShut);
+        boolean givenUp = last.map(Job::outcome)
+                .filter(outcome -> outcome.state() == JobState.CANCELLED || outcome.state() == JobState.FAILED)
+                .isPresent();
+        if (isGated() && newestOwnBackup == 0 && !givenUp) {
             throw new StillframeException(
                     ErrorCode.ERR,
-                    "no remaining node has seen this cluster's restore end. If it did end, name a collection with this cluster's own backups with --from. Otherwise start its nodes with empty directories, and run `stillframe init --restore` again");
+                    "no remaining node has seen this cluster's restore end. If it did end, name a collection with this cluster's own backups with --from. Otherwise %s, and run `stillframe init --restore` again"
+                            .formatted(last.filter(job -> job.phase().isSteerable())
+                                    .map(job -> "run `stillframe job cancel " + job.id() + "`, repeat the repair")
+                                    .orElse("start its nodes with empty directories")));
         }
     }
 
     public void noteRestored() {
         coordinator.provenance().noteOpened();
+    }
+
+    /** The ids of the restores and imports from before the time that are paused. */
+    public List<Long> pausedRestoresBefore(long time) {
+        return coordinator.unfinished().stream()
+                .filter(job -> job.kind().loadsKeys() && job.paused() && job.startedAt() < time)
+                .map(Job::id)
+                .toList();
     }
 
     /** A restore's checkpoints may count on rows that are lost. */
@@ -71,7 +99,7 @@ public record JobsInRepair(Coordinator coordinator) {
     }
 
     /** The restores that may lack rows in new ranges over the spans. A backup has none of a restore's rows until its end. */
-    public List<CutRestore> cutIn(List<Span> spans, Founded founded) {
+    public List<CutRestore> cutIn(List<Span> spans, Founded founded, List<RunningRestore> saved) {
         SortedMap<Long, List<Span>> cut = founded.unsettled().stream()
                 .collect(groupingBy(Restore::job, TreeMap::new, mapping(Restore::span, toList())));
         for (Job job : coordinator.all()) {
@@ -80,6 +108,13 @@ public record JobsInRepair(Coordinator coordinator) {
                             job.id(),
                             end > founded.exactThrough() ? List.of(job.order().span()) : List.of()));
         }
+        cut.put(
+                CutRestore.UNKNOWN_JOB,
+                saved.stream()
+                        .filter(noted -> founded.fromBackup() && noted.window().contains(founded.exactThrough()))
+                        .filter(noted -> coordinator.times().isForgotten(noted))
+                        .map(RunningRestore::span)
+                        .toList());
         List<CutRestore> named = new ArrayList<>();
         cut.forEach((job, parts) -> parts.stream()
                 .flatMap(part -> spans.stream().filter(part::overlaps).map(part::intersect))

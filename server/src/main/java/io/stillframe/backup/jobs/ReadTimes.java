@@ -173,9 +173,13 @@ public final class ReadTimes {
     private Stream<RunningRestore> forgottenRestores(long from, long to) {
         return windows.notedRestores()
                 .filter(noted -> noted.window().first() <= to && noted.window().last() >= from)
-                .filter(noted -> store.all().stream()
-                        .flatMap(job -> Stream.ofNullable(windowOf(job)))
-                        .noneMatch(window -> window.first() == noted.window().first()));
+                .filter(this::isForgotten);
+    }
+
+    boolean isForgotten(RunningRestore noted) {
+        return store.all().stream()
+                .flatMap(job -> Stream.ofNullable(windowOf(job)))
+                .noneMatch(window -> window.first() == noted.window().first());
     }
 
     private @Nullable Job restoreInTheWayAt(long asOf) {

@@ -53,8 +53,8 @@ public final class RefoundedJobs {
         rows.entrySet().stream()
                 .filter(row -> row.getKey().startsWith(JobStore.JOBS + "/"))
                 .map(row -> Json.fromBytes(row.getValue(), Job.class))
-                .filter(job -> hasYetToLoad(job) && !byJob.containsKey(job.id()))
-                .forEach(this::withdraw);
+                .filter(job -> mayStillLoad(job) && !amendments.containsKey(rowOf(job.id())))
+                .forEach(this::stop);
         List<FenceSeen> gates = fences.stream()
                 .filter(fence -> fence.token() == FenceToken.GATE)
                 .toList();
@@ -76,10 +76,19 @@ public final class RefoundedJobs {
         return forgotten;
     }
 
-    private static boolean hasYetToLoad(Job job) {
+    private static boolean mayStillLoad(Job job) {
         return job.kind().loadsKeys()
                 && job.order().mode() != RestoreMode.DRY_RUN
-                && (job.phase() == Phase.PREPARING || job.phase() == Phase.FENCING);
+                && job.phase().isSteerable();
+    }
+
+    /** A cancel or a pause may have been acknowledged, and have reached no range. */
+    private void stop(Job job) {
+        if (job.phase() == Phase.PREPARING || job.phase() == Phase.FENCING) {
+            withdraw(job);
+        } else {
+            put(rowOf(job.id()), job.withPaused(true));
+        }
     }
 
     /**
@@ -110,6 +119,10 @@ public final class RefoundedJobs {
                     ? outcome(JobState.FAILED, end, REASON_LOST)
                     : outcome(JobState.COMPLETE, end, COUNTS_LOST);
             finish(job.with(plan.withVisibleAt(end)), job.outcome() == null ? shown : job.outcome());
+        } else if (job.phase().isSteerable() && fences.stream().anyMatch(fence -> FenceToken.undoes(fence.token()))) {
+            put(
+                    rowOf(job.id()),
+                    job.with(outcome(JobState.FAILED, now, REASON_LOST)).in(Phase.ERASING));
         }
     }
 

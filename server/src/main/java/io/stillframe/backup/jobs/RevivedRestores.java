@@ -59,6 +59,8 @@ public record RevivedRestores(Coordinator coordinator, List<RunningRestore> save
             return noted.get().last() < through ? OptionalLong.of(noted.get().last() + 1) : OptionalLong.empty();
         }
         // A backup at a time inside its window would have noted it.
-        return own != null && own.first() <= through ? OptionalLong.of(own.first() + 1) : OptionalLong.empty();
+        return own != null && through > 0 && own.first() <= through
+                ? OptionalLong.of(own.first() + 1)
+                : OptionalLong.empty();
     }
 }

@@ -69,7 +69,7 @@ final class Builder {
     }
 
     static StillframeException noSource(List<Span> spans) {
-        return refusal("no replica and no backup is left of the keys " + named(spans));
+        return refusal("no sound replica and no backup is left of the keys " + named(spans));
     }
 
     private static StillframeException spentSurvivor(List<Span> spans) {

@@ -182,7 +182,19 @@ final class Diagnosis {
 
     /** Whether the replica's range could elect a leader, or has yet to come to rest. */
     boolean lives(Remnant remnant) {
-        return fellowsOf(remnant).stream().anyMatch(fellow -> fellow.busy() || couldWin(fellow));
+        List<Remnant> fellows = fellowsOf(remnant);
+        return fellows.stream().anyMatch(fellow -> fellow.busy() || couldWin(fellow))
+                && fellows.stream().noneMatch(this::isStillborn);
+    }
+
+    /** Whether it is damaged, and its range waits for the first copy of it. Such a range has a leader, but commits nothing. */
+    boolean isStillborn(Remnant remnant) {
+        return remnant.range().holdsKeys()
+                && remnant.mayLead()
+                && !remnant.sound()
+                && remnant.voters().size() > 1
+                && fellowsOf(remnant).stream()
+                        .allMatch(fellow -> fellow.equals(remnant) || (fellow.lastIndex() == 0 && !fellow.busy()));
     }
 
     private boolean couldWin(Remnant candidate) {

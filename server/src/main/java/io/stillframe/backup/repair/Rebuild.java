@@ -74,7 +74,15 @@ record Rebuild(
     /** They are kept here, since a report outlasts the rows of jobs. */
     Rebuild namingRestores(JobsInRepair jobs) {
         return new Rebuild(
-                lost, node, ranges, survivor, supply, outcome, traces, jobs.cutIn(spans(), outcome), unexamined);
+                lost,
+                node,
+                ranges,
+                survivor,
+                supply,
+                outcome,
+                traces,
+                jobs.cutIn(spans(), outcome, supply.restores()),
+                unexamined);
     }
 
     static List<CutRestore> restoresIn(List<Rebuild> rows, List<CutRestore> others) {

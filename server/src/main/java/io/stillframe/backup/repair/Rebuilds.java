@@ -159,7 +159,11 @@ final class Rebuilds {
                 .flatMap(row -> row.spans().stream().flatMap(span -> row.outcome().lossesIn(span).stream()))
                 .filter(loss -> spans.stream().anyMatch(loss.span()::overlaps))
                 .toList();
-        return new Past(schedules.jobs().fatesIn(spans), losses, refoundedAt);
+        return new Past(
+                schedules.jobs().fatesIn(spans),
+                losses,
+                refoundedAt,
+                schedules.jobs().isGated());
     }
 
     private void onFounded(String key, Founded founded) {

@@ -59,7 +59,15 @@ final class Refoundings {
                         + (row.knownThrough() == 0 ? "" : " after " + Timestamps.format(row.knownThrough()))
                         + " is unknown. Check the users, settings, schedules and jobs. A restore or an import of that"
                         + " time may be cut although it is not listed, if no remaining replica saw it.")
-                .flatMap(note -> Stream.concat(Stream.of(note), unconfirmed().stream()))
+                .flatMap(note ->
+                        Stream.of(List.of(note), paused(), unconfirmed()).flatMap(List::stream))
+                .toList();
+    }
+
+    private List<String> paused() {
+        return schedules.jobs().pausedRestoresBefore(latest()).stream()
+                .map(job -> "Job " + job
+                        + " is paused, since it may have been cancelled. Run `job resume` or `job cancel`.")
                 .toList();
     }
 
@@ -95,6 +103,13 @@ final class Refoundings {
         List<FenceSeen> forgotten = new ArrayList<>();
         schedules.jobs().giveUpUndoing(fences, now, left -> {
             forgotten.addAll(left);
+            List<FenceSeen> gates = fences.stream()
+                    .filter(fence -> fence.token() == FenceToken.GATE)
+                    .toList();
+            if (schedules.jobs().isGated() && !gates.stream().allMatch(FenceSeen::stands)) {
+                forgotten.addAll(gates);
+                schedules.jobs().noteRestored();
+            }
             endChains(new Row(now, lost, List.copyOf(forgotten), true, 0));
         });
     }

@@ -50,6 +50,11 @@ public final class RepairDesk {
 
     record RetireReplica(RangeDescriptor range, Key from) implements Call<Call.Ok> {}
 
+    /** See {@link RepairPort#readThrough}. It needs release 0.7.1. */
+    record ReadSurvivors(List<Long> rangeIds) implements Call<Reading> {}
+
+    record Reading(boolean allSound) {}
+
     /** See {@link RepairPort#refoundMeta}. */
     record RefoundMetadata(
             long formerGeneration,
@@ -81,6 +86,10 @@ public final class RepairDesk {
         cluster.handle(RepairRanges.class, Role.ADMIN, desk::advance);
         cluster.handle(Diagnosis.ExamineReplicas.class, Role.NODE, call -> port.examine(call.spans(), call.rangeIds()));
         cluster.handle(Builder.BuildRanges.class, Role.NODE, new Builder(cluster, port, archives)::build);
+        cluster.handle(
+                ReadSurvivors.class,
+                Role.NODE,
+                call -> port.readThrough(call.rangeIds()).thenApply(Reading::new));
         cluster.handle(RefoundMetadata.class, Role.NODE, desk::refoundHere);
         cluster.handle(RetireReplica.class, Role.NODE, call -> {
             port.retire(call.range(), call.from());
@@ -95,7 +104,9 @@ public final class RepairDesk {
 
     private CompletableFuture<RepairReport> advance(RepairRanges request) {
         if (!cluster.hasReached(Release.V0_7_0)) {
-            return Futures.failed(ErrorCode.ERR, "`range repair` works once every node has run version 0.7.0");
+            return Futures.failed(
+                    ErrorCode.ERR,
+                    "`range repair` works once every node has run version 0.7.0. Upgrade the remaining nodes, and start empty ones at the addresses of the lost. If the metadata group is lost too, form a new cluster with `init --restore`");
         }
         if (request.lost().isEmpty() || (request.from() != null && request.withoutBackup())) {
             return Futures.failed(

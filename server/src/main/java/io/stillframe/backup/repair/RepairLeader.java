@@ -8,6 +8,7 @@ import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.RevivedRestores;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Loss;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.protocol.Call;
@@ -21,8 +22,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,16 +106,50 @@ final class RepairLeader {
                             .flatMap(span -> term.leader().routes(span).stream())
                             .map(Route::range)
                             .toList());
-            return stopped
-                    ? begin(request, loss, planner, dead)
-                    : preview(request.withDryRun(true), loss, planner, dead);
+            if (!stopped) {
+                return preview(request.withDryRun(true), loss, planner, dead);
+            }
+            boolean hasBackups = !Supply.asked(request, schedules.collections()).isEmpty();
+            return areSound(planner.worthReading(hasBackups && loss.survivors().size() == 1))
+                    .thenCompose(sound -> sound
+                            ? begin(request, loss, planner, dead)
+                            : completedFuture(report(request, "the survivors to be checked for damage")));
         });
+    }
+
+    private CompletableFuture<Boolean> areSound(List<Remnant> survivors) {
+        if (!term.cluster().hasReached(Release.V0_7_1)) {
+            return completedFuture(true);
+        }
+        Map<Integer, List<Long>> byNode = survivors.stream()
+                .collect(Collectors.groupingBy(
+                        Remnant::node,
+                        TreeMap::new,
+                        Collectors.mapping(survivor -> survivor.range().id(), Collectors.toList())));
+        return Futures.all(byNode.entrySet().stream()
+                        .map(node -> term.cluster()
+                                .call(
+                                        node.getKey(),
+                                        new RepairDesk.ReadSurvivors(node.getValue()),
+                                        RepairDesk.CALL_TIMEOUT))
+                        .toList())
+                .thenApply(readings -> readings.stream().allMatch(RepairDesk.Reading::allSound));
+    }
+
+    private void requireKnownGate(Supply supply) {
+        schedules.jobs().requireKnownGate(supply.through(), term.cluster().hasReached(Release.V0_7_1));
+    }
+
+    private void noteOwnBackups(Supply supply) {
+        if (supply.through() > 0) {
+            schedules.jobs().noteRestored();
+        }
     }
 
     private CompletableFuture<RepairReport> preview(
             RepairRanges request, Loss loss, RepairPlanner planner, List<Span> dead) {
         return supply(request).thenApply(supply -> {
-            schedules.jobs().requireRestored(supply.through());
+            requireKnownGate(supply);
             if (!revivedBeside(supply).areAnyIn(dead)) {
                 schedules.jobs().requireNoRestoreOf(dead);
             }
@@ -142,9 +180,9 @@ final class RepairLeader {
         schedules.setPlanning(true);
         return Futures.attempt(() -> supply(request))
                 .thenCompose(supply -> {
-                    schedules.jobs().requireRestored(supply.through());
+                    requireKnownGate(supply);
                     planner.requireSources(supply);
-                    schedules.jobs().noteRestored();
+                    noteOwnBackups(supply);
                     revivedBeside(supply).endIn(dead);
                     schedules.jobs().requireNoRestoreOf(dead);
                     return takeIds(planner.rangeCount())
@@ -181,6 +219,7 @@ final class RepairLeader {
                     : CompletableFuture.allOf();
         }
         return supply(request).thenAccept(supply -> {
+            noteOwnBackups(supply);
             rebuilds.save(
                     rebuilds.unfinished().stream().map(row -> row.with(supply)).toList());
             supplied = request;

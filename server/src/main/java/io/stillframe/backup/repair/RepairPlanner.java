@@ -30,7 +30,11 @@ final class RepairPlanner {
     static final long GENERATION_LEAP = 1_000_000;
 
     /** The spans that one node builds at once. */
-    private record Lot(@Nullable Remnant survivor, List<Span> spans) {}
+    private record Lot(@Nullable Remnant survivor, List<Span> spans) {
+        boolean isBare() {
+            return survivor == null || !survivor.sound();
+        }
+    }
 
     private final Diagnosis diagnosis;
     private final List<RangeDescriptor> known;
@@ -43,9 +47,13 @@ final class RepairPlanner {
         known = Stream.concat(directory.stream(), diagnosis.ofKeys().stream().map(Remnant::range))
                 .toList();
         SpanSet rest = new SpanSet(diagnosis.dead());
-        for (Remnant remnant : diagnosis.ofKeys()) {
+        // Only its own node can stop a stillborn replica from leading, so that node builds its keys anew.
+        for (Remnant remnant : Stream.concat(
+                        diagnosis.ofKeys().stream().filter(Remnant::sound),
+                        diagnosis.ofKeys().stream().filter(diagnosis::isStillborn))
+                .toList()) {
             List<Span> spans = rest.within(remnant.range().span());
-            if (remnant.sound() && !spans.isEmpty()) {
+            if (!spans.isEmpty()) {
                 lots.add(new Lot(remnant, spans));
                 rest.remove(remnant.range().span());
             }
@@ -59,6 +67,23 @@ final class RepairPlanner {
 
     int rangeCount() {
         return lots.stream().mapToInt(lot -> lot.spans().size()).sum();
+    }
+
+    /**
+     * The survivors in which damage would show too late. The first copy of a new range finds any, and the backups then take
+     * over. But other survivors are gone by then, and a lone node makes no copy.
+     */
+    List<Remnant> worthReading(boolean aloneWithBackups) {
+        List<Remnant> sound = diagnosis.ofKeys().stream().filter(Remnant::sound).toList();
+        return lots.stream()
+                .filter(lot -> !lot.isBare())
+                .filter(lot -> aloneWithBackups
+                        || sound.stream()
+                                .anyMatch(other -> !other.equals(lot.survivor())
+                                        && lot.spans().stream()
+                                                .anyMatch(other.range().span()::overlaps)))
+                .flatMap(lot -> Stream.ofNullable(lot.survivor()))
+                .toList();
     }
 
     /** The rows as they would be, but for their ids. */
@@ -93,12 +118,12 @@ final class RepairPlanner {
                 ranges.add(new RangeDescriptor(
                         nextId.next(), ++generation, span, votersWith(builder, nodes), List.of(), pinned));
             }
-            long sealedAt = survivor == null ? 0 : survivor.sealedAt();
+            long sealedAt = survivor == null || lot.isBare() ? 0 : survivor.sealedAt();
             Founded expected = new Founded(
-                    survivor == null ? supply.historyFrom() : 0,
+                    lot.isBare() ? supply.historyFrom() : 0,
                     Math.max(sealedAt, supply.through()),
                     0,
-                    survivor != null,
+                    !lot.isBare(),
                     supply.through() > sealedAt,
                     List.of(),
                     List.of());
@@ -119,7 +144,7 @@ final class RepairPlanner {
     /** Refuses to make an empty range unless the operator has accepted that. */
     void requireSources(Supply supply) {
         List<Span> bare = lots.stream()
-                .filter(lot -> lot.survivor() == null)
+                .filter(Lot::isBare)
                 .flatMap(lot -> lot.spans().stream())
                 .toList();
         if (!bare.isEmpty() && supply.collection() == null && !supply.acceptsEmpty()) {

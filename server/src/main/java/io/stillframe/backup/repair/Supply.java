@@ -52,9 +52,7 @@ record Supply(
             long oldest,
             long now) {
         Supply none = new Supply(null, 0, 0, 0, request.acceptEmpty(), List.of());
-        List<Location> asked = request.from() != null
-                ? List.of(Location.parse(request.from(), request.keyFile()))
-                : request.withoutBackup() ? List.of() : ofSchedules;
+        List<Location> asked = asked(request, ofSchedules);
         List<CompletableFuture<Supply>> readings = asked.stream()
                 .map(location -> archives.call(location, archive -> {
                             DestinationCheck.requireCollection(archive, location);
@@ -89,6 +87,12 @@ record Supply(
                     request.acceptEmpty(),
                     newest.restores);
         });
+    }
+
+    static List<Location> asked(RepairRanges request, List<Location> ofSchedules) {
+        return request.from() != null
+                ? List.of(Location.parse(request.from(), request.keyFile()))
+                : request.withoutBackup() ? List.of() : ofSchedules;
     }
 
     private Supply from(Archive archive, Location location, String clusterId, long oldest) {

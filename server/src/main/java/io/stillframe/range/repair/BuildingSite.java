@@ -236,7 +236,7 @@ final class BuildingSite implements RepairPort.Site {
         long openedAt = Math.max(shop.clock().stamp(), Math.max(logged, saved.through()));
         long historyFrom = survivor == null && saved.through() == 0 ? openedAt : saved.historyFrom();
         List<Closed> closed = new ArrayList<>(saved.closed());
-        if (historyFrom > 0) {
+        if (historyFrom > 0 && !past.gated()) {
             closed.add(new Closed(Span.ALL, 0, historyFrom));
         }
         RangeState former = survivor == null ? null : survivor.remains().state(withTail);
@@ -250,7 +250,7 @@ final class BuildingSite implements RepairPort.Site {
                 ? new Holds()
                 : inherit(former.peekAtHolds(), outdatesHolds(withTail), saved.through(), traces);
         List<RangeState> heirs = ranges.stream()
-                .map(range -> Heirs.of(range, LogPosition.first(openedAt), former, holds, closed, past.restores()))
+                .map(range -> Heirs.of(range, LogPosition.first(openedAt), former, holds, closed, past))
                 .toList();
         Founded founded = new Founded(
                 historyFrom,

@@ -36,11 +36,13 @@ public final class LocalRepairs implements RepairPort {
 
     private final Workshop shop;
     private final ReplicaTable replicas;
+    private final ReadThroughs readThroughs;
     private boolean refounded;
 
     public LocalRepairs(Workshop shop) {
         this.shop = shop;
         this.replicas = shop.replicas();
+        this.readThroughs = new ReadThroughs(shop);
     }
 
     @Override
@@ -105,8 +107,22 @@ public final class LocalRepairs implements RepairPort {
     }
 
     /** Whether an overtaken one is sound shows only once it is built on. */
-    private static boolean isSound(Replica replica) {
-        return replica.hasData() && (!replica.isDamaged() || replica.trust() == Trust.OVERTAKEN);
+    private boolean isSound(Replica replica) {
+        return replica.hasData()
+                && (!replica.isDamaged() || replica.trust() == Trust.OVERTAKEN)
+                && !readThroughs.foundDamaged(replica);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> readThrough(List<Long> rangeIds) {
+        return shop.onLoop(() -> {
+            boolean allSound = true;
+            for (long id : rangeIds) {
+                Replica replica = replicas.get(id);
+                allSound &= replica != null && readThroughs.foundSound(replica);
+            }
+            return completedFuture(allSound);
+        });
     }
 
     @Override
@@ -143,6 +159,9 @@ public final class LocalRepairs implements RepairPort {
                     .flatMap(range -> replicas.overlapping(range).stream())
                     .distinct()
                     .toList();
+            inTheWay.stream()
+                    .filter(replica -> !isSound(replica) && replica.raft.leadership() != null)
+                    .forEach(replica -> replica.raft.resign());
             inTheWay.forEach(shop::requireQuiet);
             for (RangeDescriptor range : ranges) {
                 replicas.overlapping(range)
@@ -183,7 +202,7 @@ public final class LocalRepairs implements RepairPort {
                     epoch,
                     epoch,
                     Math.max(former.log.lastTimestamp(), shop.clock().stamp()));
-            RangeState heir = Heirs.of(group, position, null, new Holds(), List.of(), List.of());
+            RangeState heir = Heirs.of(group, position, null, new Holds(), List.of(), Past.NONE);
             return holding(
                     former,
                     () -> loggedRows(former)

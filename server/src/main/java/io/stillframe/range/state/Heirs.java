@@ -30,9 +30,10 @@ public final class Heirs {
             @Nullable RangeState former,
             Holds holds,
             List<RepairPort.Closed> closed,
-            List<Restore> restores) {
+            RepairPort.Past past) {
         long now = position.timestamp();
-        Fences fences = fencesOf(former == null ? Fences.NONE : former.shape.fences(), closed, restores, now);
+        Fences atBirth = past.gated() ? Fences.gate(Span.ALL) : Fences.NONE;
+        Fences fences = fencesOf(former == null ? atBirth : former.shape.fences(), closed, past, now);
         RangeState heir = new RangeState(
                 RangeShape.of(range).with(fences.within(range.span())),
                 position,
@@ -44,13 +45,14 @@ public final class Heirs {
     }
 
     /** A fence that still stands is lifted, since its job may have done so in entries that are lost. */
-    private static Fences fencesOf(Fences former, List<RepairPort.Closed> closed, List<Restore> restores, long now) {
+    private static Fences fencesOf(Fences former, List<RepairPort.Closed> closed, RepairPort.Past past, long now) {
+        List<Restore> restores = past.restores();
         List<Fences.Fence> all = new ArrayList<>();
         for (Fences.Fence fence : former.all()) {
             Fate fate = fateOf(fence, restores);
             long token = fate == Fate.UNDONE ? FenceToken.ofUndoing(FenceToken.jobOf(fence.job())) : fence.job();
             all.add(
-                    !fence.stands() || fate == Fate.UNDOING
+                    !fence.stands() || fate == Fate.UNDOING || (past.gated() && fence.job() == FenceToken.GATE)
                             ? fence
                             : new Fences.Fence(token, fence.span(), fence.since(), now));
         }
