@@ -20,6 +20,12 @@ class RepairSimulationTest {
                         "nodes that heard of their removal");
     }
 
+    @Test
+    void slowWallClocksEndNoWindowEarly() {
+        assertThat(Scenario.MISTIMED.eventsOfFirst(4))
+                .contains("refusals: wrong clocks", "writes lost inside the window");
+    }
+
     /** {@code FurtherLossInRepairTest} sets this seed's race up on purpose. */
     @Test
     void aRepairEndsAfterAFurtherLoss() {

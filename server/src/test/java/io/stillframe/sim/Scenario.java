@@ -52,6 +52,8 @@ public enum Scenario {
     CONTINUOUS,
     /** Whole nodes, of which so many are lost that ranges must be repaired. The lost nodes return. */
     REPAIR,
+    /** The same, but the survivors lose power well before the loss, and boot with slow wall clocks. */
+    MISTIMED,
     /** Whole nodes that move to new addresses, one by one and all at once, and then a copy of one beside its original. */
     ADDRESSES,
     /** Whole nodes on machines that withhold the processor. */
@@ -108,7 +110,8 @@ public enum Scenario {
             case OUTAGE -> new OutageScenario(simulator).run();
             case TIME -> new TimeScenario(simulator).run();
             case REPLAY -> new ReplayScenario(simulator).run();
-            case REPAIR -> new RepairScenario(simulator).run();
+            case REPAIR -> new RepairScenario(simulator, false).run();
+            case MISTIMED -> new RepairScenario(simulator, true).run();
             case COMMANDS -> new CommandScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
             case COSTS -> new CostScenario(simulator).run();

@@ -40,6 +40,7 @@ public final class RepairScenario {
     private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(3);
 
     private final Simulator simulator;
+    private final boolean mistimed;
     private final World world;
     private final List<Host> hosts;
     private final Terminal terminal;
@@ -52,8 +53,10 @@ public final class RepairScenario {
 
     private final Set<String> followed = new HashSet<>();
     private boolean reshaping = true;
+    private boolean hasSlowClocks;
 
-    public RepairScenario(Simulator simulator) {
+    public RepairScenario(Simulator simulator, boolean mistimed) {
+        this.mistimed = mistimed;
         this.simulator = simulator;
         world = World.choose(simulator);
         simulator.log(world.shape()::toString);
@@ -84,11 +87,13 @@ public final class RepairScenario {
         if (scheduled) {
             schedule();
         }
-        boolean apart = hosts.size() >= 5 && world.shape().replicas() == 3 && simulator.chance(0.15);
+        boolean apart = !mistimed && hosts.size() >= 5 && world.shape().replicas() == 3 && simulator.chance(0.15);
         lose(apart, clerks);
         clerks.setPauseMax(apart ? Duration.ofSeconds(5) : world.shape().thinkTimeMax());
         boolean withoutBackup = !scheduled || simulator.chance(0.1);
-        RepairReport report = repair(new RepairRanges(lost, null, null, withoutBackup, false, !apart, false));
+        long stoppedBy = mistimed ? simulator.newMachine("watch").start().wallNanos() : 0;
+        RepairReport report =
+                repair(new RepairRanges(lost, null, null, withoutBackup, false, !apart, false, stoppedBy));
         requireService();
         if (apart) {
             victims.stream().filter(_ -> simulator.chance(0.3)).forEach(this::maybeCrash);
@@ -185,6 +190,10 @@ public final class RepairScenario {
         if (simulator.chance(0.1)) {
             terminal.send(new Admin.DrainNode(simulator.pick(survivors()).nodeId(), false));
         }
+        if (mistimed) {
+            survivors().forEach(this::destroy);
+            runForUpTo(40);
+        }
         clerks.burst();
         simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(1), Duration.ofMillis(100))));
         simulator.network().heal();
@@ -195,10 +204,22 @@ public final class RepairScenario {
             victims.forEach(this::destroy);
         }
         reshaping = false;
+        if (mistimed) {
+            survivors().forEach(this::bootWithAnyClock);
+        }
         if (simulator.chance(0.3)) {
             survivors().forEach(this::maybeCrash);
         }
         runForUpTo(6);
+    }
+
+    private void bootWithAnyClock(Host host) {
+        if (simulator.chance(0.8)) {
+            hasSlowClocks = true;
+            host.machine.setWallError(
+                    Duration.ofNanos(-simulator.between(Duration.ofSeconds(2), Duration.ofMinutes(10))));
+        }
+        host.letStart();
     }
 
     private void giveUp(Host host) {
@@ -289,6 +310,16 @@ public final class RepairScenario {
 
     /** Does as a refusal says. */
     private RepairRanges heed(String refusal, RepairRanges last) {
+        if (hasSlowClocks && refusal.contains("Set the clocks")) {
+            simulator.count("refusals: wrong clocks");
+            survivors().forEach(host -> host.machine.setWallError(Duration.ZERO));
+            if (refusal.contains("start them again")) {
+                survivors().forEach(Host::keepDown);
+                survivors().forEach(Host::letStart);
+                hasSlowClocks = false;
+            }
+            return last;
+        }
         String option = Stream.of("pass --destroyed", "pass --accept-empty", "the schedules are unknown")
                 .filter(refusal::contains)
                 .findFirst()
@@ -307,7 +338,8 @@ public final class RepairScenario {
                 last.withoutBackup(),
                 last.acceptEmpty() || option.contains("empty"),
                 last.destroyed() || option.contains("destroyed"),
-                false);
+                false,
+                last.stoppedBy());
     }
 
     /** The lost nodes start on their old disks. Once they hear of their removal, their machines join with empty ones. */
