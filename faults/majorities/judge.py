@@ -26,6 +26,9 @@ class Judge:
     def is_repaired(self, key: str) -> bool:
         return bool(self._windows(key))
 
+    def may_be_lost(self, key: str, timestamp: int) -> bool:
+        return any(after < timestamp <= until for after, until in self._windows(key))
+
     def was_held(self, stem: str) -> bool:
         """Whether a transaction that waited for a lost range had some of its keys."""
         return any(key.startswith(stem) for key in self._named)
@@ -52,7 +55,7 @@ class Judge:
         self.lost += bool(missing and write.timestamp)
         if due and not (due in self._named_times or self._named.intersection(keys)):
             self.violations += [f"{key} of {write} is missing, and no report says so" for key in missing
-                                if not any(after < due <= until for after, until in self._windows(key))]
+                                if not self.may_be_lost(key, due)]
 
     def _windows(self, key: str) -> list[tuple[int, int]]:
         return [(after, until) for start, end, after, until in self._spans if start <= key and (not end or key < end)]

@@ -7,6 +7,7 @@ import random
 import shutil
 import signal
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -79,8 +80,9 @@ class Losses(contextlib.AbstractContextManager):
             behind.start()
             behind.await_listening()
 
-    def repair(self, victims: dict[int, Node], interrupted: bool = False) -> dict[str, Any]:
-        command = ["range", "repair", "--lost", ",".join(map(str, victims)), "--destroyed"]
+    def repair(self, victims: dict[int, Node], interrupted: bool = False,
+               options: Sequence[str] = ()) -> dict[str, Any]:
+        command = ["range", "repair", "--lost", ",".join(map(str, victims)), "--destroyed", *options]
         if interrupted:
             with self.cli.started(*command):
                 time.sleep(random.uniform(4, 8))
