@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -247,13 +248,23 @@ public final class Archive implements AutoCloseable {
         Chooser among = chooserFor(asOf, clusterId);
         manifests.forget();
         Chooser.Chosen shortest = among.at(Scope.ALL, asOf, clusterId, false);
-        return state(new DamageNotes(destination, inventory).avoid(shortest, among), acceptsIncomplete);
+        DamageNotes notes = new DamageNotes(destination, inventory);
+        return state(notes.avoidLostWrites(notes.avoid(shortest, among), among), acceptsIncomplete);
     }
 
     /** One that a new backup may be built on. */
     State listedState(@Nullable Long asOf, @Nullable String clusterId) {
         manifests.forget();
-        return state(chooser.at(Scope.ALL, asOf, clusterId, false), true);
+        Chooser.Chosen shortest = chooser.at(Scope.ALL, asOf, clusterId, false);
+        return state(new DamageNotes(destination, inventory).avoidLostWrites(shortest, chooser), true);
+    }
+
+    /** Notes that these backups may hold writes which their cluster has lost. Says whether it could. */
+    public boolean noteLostWrites(Set<String> ids) {
+        return ids.isEmpty()
+                || new DamageNotes(destination, inventory)
+                        .update(DamageNotes.OF_LOST_WRITES, ids, _ -> false)
+                        .isEmpty();
     }
 
     private Chooser chooserFor(@Nullable Long asOf, @Nullable String clusterId) {

@@ -24,6 +24,9 @@ record DamageNotes(Destination destination, Inventory inventory) {
 
     static final String OF_DATA = ".bad-data";
 
+    /** The backup is sound, but its cluster has lost writes that it may hold. So no later state builds on it. */
+    static final String OF_LOST_WRITES = ".lost-writes";
+
     /** Adds notes of one kind, and removes those that are out of date. Says why, if some damage stays without a note. */
     Optional<String> update(String kind, Set<String> damaged, Predicate<String> isSoundOrGone) {
         Set<String> noted = ids(kind);
@@ -68,10 +71,27 @@ record DamageNotes(Destination destination, Inventory inventory) {
     /** A chain to the same moment that has no noted data, if there is one. Damage may spare the keys that are wanted. */
     Chooser.Chosen avoid(Chooser.Chosen first, Chooser chooser) {
         Set<String> noted = ids(OF_DATA);
-        Route route = first.chain().route();
-        if (Collections.disjoint(noted, route.ids())) {
+        return Collections.disjoint(noted, first.chain().ids()) ? first : without(noted, first, chooser);
+    }
+
+    /** A chain to the same moment that does not lead on from lost writes. Refuses if there is none. */
+    Chooser.Chosen avoidLostWrites(Chooser.Chosen first, Chooser chooser) {
+        List<String> chain = first.chain().ids();
+        Set<String> noted = chain.size() == 1 ? Set.of() : ids(OF_LOST_WRITES);
+        if (noted.contains(chain.getLast()) || Collections.disjoint(noted, chain)) {
             return first;
         }
+        Chooser.Chosen other = without(noted, first, chooser);
+        if (!Collections.disjoint(noted, other.chain().ids())) {
+            throw ArchiveException.refused("backup " + chain.getLast()
+                    + " builds on writes that `range repair` has lost, so the cluster never had that state."
+                    + " Choose a time before the repair, or after the next full backup");
+        }
+        return other;
+    }
+
+    private static Chooser.Chosen without(Set<String> noted, Chooser.Chosen first, Chooser chooser) {
+        Route route = first.chain().route();
         BackupSummary full = route.backups().getFirst();
         Chooser.Chosen other = chooser.choose(
                 Scope.ALL,

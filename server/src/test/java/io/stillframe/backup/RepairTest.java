@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.History;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -534,6 +537,21 @@ class RepairTest {
                         .value())
                 .hasSize(33);
         assertThat(saved()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aChainThatAnEarlierReleaseLedOnFromLostWritesIsRefused() {
+        long withLostWrite = repairBehindABackup();
+        long after = cluster.await(cluster.client::now);
+        BackupSpec round = new BackupSpec(
+                "old-round", cluster.status().clusterId(), Kind.INCREMENTAL, withLostWrite, after, List.of());
+        History.backUpExactly(archive, round, List.of());
+
+        schedule();
+
+        assertThatThrownBy(() -> archive.state(after, null, false)).hasMessageContaining("never had that state");
+        assertThat(archive.state(withLostWrite, null, false).chain().asOf()).isEqualTo(withLostWrite);
+        assertThat(archive.state(null, null, false).chain().ids()).doesNotContain(round.id());
     }
 
     /** Gives the time of a backup by hand that has a write of the first key, which the repair loses. */

@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
 import io.stillframe.meta.Changes;
@@ -13,8 +14,11 @@ import io.stillframe.protocol.Timestamps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -51,10 +55,33 @@ public final class LostWindows {
                 return oldest;
             }
             return archive.coverage().recentContents(clusterId, oldest).backups().stream()
-                    .filter(backup -> backup.clusterId().equals(clusterId)
-                            && windows.stream().anyMatch(window -> window.contains(backup.asOf())))
+                    .filter(backup -> backup.clusterId().equals(clusterId) && contains(backup.asOf()))
                     .mapToLong(backup -> backup.asOf() + 1)
                     .reduce(oldest, Math::max);
+        }
+
+        /** The backups inside a period from which another leads on beyond it, as a new schedule of version 0.7.0 did. */
+        public Set<String> wronglyFollowedIn(Archive archive, String clusterId) {
+            OptionalLong since = windows.stream().mapToLong(Window::first).min();
+            if (since.isEmpty()) {
+                return Set.of();
+            }
+            List<BackupSummary> own = archive.coverage().recentContents(clusterId, since.getAsLong()).backups().stream()
+                    .filter(backup -> backup.clusterId().equals(clusterId))
+                    .toList();
+            List<BackupSummary> onward = own.stream()
+                    .filter(backup -> !backup.startsChain() && !contains(backup.asOf()))
+                    .toList();
+            return own.stream()
+                    .filter(backup -> contains(backup.asOf()))
+                    .filter(backup -> onward.stream()
+                            .anyMatch(next -> next.from() <= backup.asOf() && backup.asOf() < next.asOf()))
+                    .map(BackupSummary::id)
+                    .collect(Collectors.toSet());
+        }
+
+        private boolean contains(long timestamp) {
+            return windows.stream().anyMatch(window -> window.contains(timestamp));
         }
     }
 

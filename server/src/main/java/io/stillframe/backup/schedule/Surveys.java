@@ -17,6 +17,7 @@ import io.stillframe.backup.jobs.Order;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
@@ -53,6 +54,7 @@ final class Surveys {
     private final ContinuousSchedules continuous;
     private final Set<Long> running = new HashSet<>();
     private final Set<Long> withLoss = new HashSet<>();
+    private final Set<Long> checkedForLostWrites = new HashSet<>();
     private final Set<Long> askedForFull = new HashSet<>();
     private final Map<Long, Period> gaps = new HashMap<>();
     private final Map<Long, ManifestScrub> scrubs = new HashMap<>();
@@ -83,6 +85,17 @@ final class Surveys {
         long saved = store.reachOf(schedule).saved();
         ManifestScrub last = scrubs.computeIfAbsent(id, _ -> new ManifestScrub(anyTimeOf(schedule), List.of()));
         LostWindows.Snapshot lost = new JobsInRepair(coordinator).windows().snapshot();
+        if (!lost.windows().isEmpty() && term.cluster().hasReached(Release.V0_7_1) && checkedForLostWrites.add(id)) {
+            term.archives()
+                    .call(
+                            schedule.location(),
+                            archive -> archive.noteLostWrites(lost.wronglyFollowedIn(archive, clusterId)))
+                    .whenComplete((noted, failure) -> {
+                        if (failure != null || !noted) {
+                            checkedForLostWrites.remove(id);
+                        }
+                    });
+        }
         term.archives()
                 .call(schedule.location(), archive -> survey(archive, schedule, clusterId, oldest, lost, last))
                 .thenAccept(findings -> adopt(schedule, saved, findings))
