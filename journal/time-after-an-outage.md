@@ -42,7 +42,7 @@ It is still a time that has passed, so it may show that something is over. `Arch
 | `Inquiries`, `SpanCheck` | An earlier time proves less, and they try again |
 | Frames, reports, meters, `Company` | They need only a time that has passed |
 | A job's elapsed time, the backup lag, the time of a cancel, the times in warnings, `ExportTrail` | Still rough until the clock is set |
-| A repair's own notes of time | Still rough, since it must run without cluster time. Its new ranges open only with bounds |
+| A repair's own notes of time | The ban needs no time. All after it [waits for cluster time](doubt-after-a-repair.md#time) |
 
 ## Cost
 

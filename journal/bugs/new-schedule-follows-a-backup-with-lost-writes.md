@@ -11,11 +11,12 @@ restored 151 keys where the cluster had 101.
 Merely refusing such a start would not do: after the new full, the schedule would go back to it to fill the gap. Nor would it stop an incremental
 that starts before that backup, which a standby would apply on top of the lost writes.
 
-Chains that 0.7.0 has already led across a loss are not marked.
+Where 0.7.0 has already led a chain across a loss, the schedule's survey notes the backup with the lost writes in the collection, once every node is
+upgraded. Restores and merges then refuse the moments that build on it. That needs the repair's row, which is kept for 30 days. `backup list` still shows those moments.
 
-No format changes. In a mixed cluster, a metadata leader of 0.7.0 still has the bug.
+In a mixed cluster, a metadata leader of 0.7.0 still has the bug.
 
-**Test.** `RepairTest.neitherANewScheduleNorItsStandbyGoesOnFromABackupWithLostWrites`.
+**Test.** `RepairTest.neitherANewScheduleNorItsStandbyGoesOnFromABackupWithLostWrites` and `aChainThatAnEarlierReleaseLedOnFromLostWritesIsRefused`.
 
 **Cost.** The moments between that backup and the new full cannot be restored. While a window is in the retained history, each survey and
 scheduled job reads the collection's recent contents once more.

@@ -6,10 +6,8 @@
 
 **Cause.** Only leaseholders name their unfinished transactions. The repair planned while some ranges that kept a majority had none.
 
-**Fix.** The repair waits up to a minute until every key is either served or dead (`Elections`). The report and the log name any other keys.
+**Fix.** The repair waits up to a minute until every key is either served or dead (`Elections`). The report names any other keys.
 At first the wait had no end. Seed 48 of the `repair` scenario then stalled, on a healthy range beside a dead one.
-
-A range that loses its lease between the first and last question of one examination still counts as served.
 
 No format changes. In a mixed cluster, a metadata leader of 0.7.0 still has the bug.
 
