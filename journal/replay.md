@@ -53,8 +53,4 @@ That check first demanded that a key never has fewer copies than replicas, less 
 In one seed a follower missed a split, was removed from the left half, and so lost its outdated keys of the right half, which a majority had.
 With spare nodes, the check therefore demands a majority.
 
-## A seed that fails
-
-**Open.** On e15e3f35, `replay` seed 1296 fails `CopyCount`; the other 299 of seeds 1001 to 1300 pass. Node 3 had only the first entry of a new range, and was
-sent a copy from after that range's split. That erased its outdated keys of the right half, which the other two nodes still held. The run stopped there, so it
-shows no lost write. Why the leader sent a copy and not its fourteen entries is not traced; the seed flushes every 200 ms. The checker was left as it is.
+The count then found [a replica that was erased needlessly](bugs/newborn-replica-is-erased-for-a-needless-copy.md).

@@ -136,6 +136,32 @@ class ReplayTest {
     }
 
     @Test
+    void aReplicaThatIsBornAfterItsNodeAskedForACopyKeepsItsData() {
+        List<PeerMessage> offers = new ArrayList<>();
+        BiPredicate<Integer, PeerMessage> isOffer =
+                (_, message) -> message instanceof PeerMessage.CopyOffer && offers.add(message);
+        cluster.lose(isOffer.or((to, message) ->
+                to == 3 && message instanceof PeerMessage.ForRaft(long id, RaftMessage.Append _) && id == FIRST));
+        cluster.change("", cluster.splitAt("m"));
+        long half = cluster.descriptor("z").id();
+        cluster.put("z", "v");
+        cluster.await("an offer", () -> !offers.isEmpty());
+        cluster.lose(isOffer);
+        TestNode late = cluster.node(3);
+        while (cluster.await(late.ranges.replicas()).stream()
+                .noneMatch(replica -> replica.route().range().id() == half)) {
+            cluster.run(10);
+        }
+        List<PeerMessage> parts = new ArrayList<>();
+
+        cluster.lose((_, message) -> message instanceof PeerMessage.CopyStep && parts.add(message));
+        cluster.run(10_000);
+
+        assertThat(parts).isEmpty();
+        assertThat(late.store.latest(Key.of("z")).value()).isNotNull();
+    }
+
+    @Test
     void aRangeIsCopiedIfItsParentIsDiscardedBeforeItIsBorn() {
         flushForTheLastTime();
         cluster.change("", cluster.splitAt("m"));

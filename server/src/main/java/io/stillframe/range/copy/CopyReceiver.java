@@ -204,6 +204,11 @@ public final class CopyReceiver {
         if (existing != null && canReach(existing, offered.applied())) {
             return Verdict.UP_TO_DATE;
         }
+        if (existing != null && existing.awaitsNeedlessCopy) {
+            // The leader will probe again, and send its log if that reaches back far enough.
+            existing.awaitsNeedlessCopy = false;
+            return Verdict.REFUSED;
+        }
         boolean acceptable = range.hasMember(node.id())
                 && hasRoomFor(range)
                 && range.generation() > tombstone.generation()

@@ -31,11 +31,16 @@ public final class EarlyProbes {
                 probes.pollFirstEntry();
             }
         }
-        return loop.nanoTime() - firstSeenNanos < PATIENCE_NANOS;
+        return !isOverdue(firstSeenNanos);
+    }
+
+    private boolean isOverdue(long firstSeenNanos) {
+        return loop.nanoTime() - firstSeenNanos >= PATIENCE_NANOS;
     }
 
     void deliverTo(Replica replica) {
         Probe probe = probes.remove(replica.id);
+        replica.awaitsNeedlessCopy = probe != null && isOverdue(probe.firstSeenNanos());
         if (probe != null && replica.probation.isOver()) {
             replica.raft.receive(probe.from(), probe.append());
         }
