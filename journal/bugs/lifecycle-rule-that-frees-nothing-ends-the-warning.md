@@ -1,11 +1,13 @@
 # A lifecycle rule that frees nothing ends the warning
 
-**Open.** **Found by** a tester of collections, on real processes of 0.7.0.
+**Found by** a tester of collections, on real processes of 0.7.0.
 
 **How it showed.** A mock bucket's only rule kept each name's three newest old versions, and a data file only ever has one.
 `status` had no warning.
 
 **Cause,** from reading the code. `S3Lifecycle.expiresOldVersions` asks only whether the rule has an expiration for old versions.
-Filters by size are ignored too. No fix has been made.
+Filters by size are ignored too.
 
-**Test.** `S3AnswersTest.aRuleThatKeepsTheNewestOldVersionsFreesNothing` is expected to fail.
+**Fix.** A rule counts only if it keeps no old version and has no limit on size.
+
+**Test.** `S3AnswersTest.aRuleThatSparesSomeOldVersionsLeavesTheWarning`.

@@ -3,11 +3,13 @@ package io.stillframe.archive;
 import io.stillframe.archive.Eraser.Deletion;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Holds;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,7 +30,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
                         view,
                         retention,
                         evidence,
-                        locked,
+                        id -> locked.computeIfAbsent(id, _ -> eraser.whyLocked(id) != null),
                         full -> trusted.computeIfAbsent(full.id(), proofs::isTrusted)));
     }
 
@@ -37,7 +39,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
             View view,
             Retention retention,
             Evidence evidence,
-            Map<String, Boolean> locked,
+            Predicate<String> isLocked,
             Predicate<BackupSummary> isTrusted) {
         // One that cannot be read stays. From the base's time on, it needs nothing that the base replaces.
         Contents contents = view.contents();
@@ -51,17 +53,16 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
         List<BackupSummary> aged = ofCluster.reversed().stream()
                 .filter(backup -> backup.asOf() <= keepFrom && !leaving.contains(backup.id()))
                 .toList();
+        Predicate<BackupSummary> isUsable = full -> isWhole(full) && !full.mayLackKeys() && isTrusted.test(full);
+        Function<BackupSummary, List<String>> freedBy =
+                full -> unlocked(replacedBy(full, ofCluster, contents, retention), ofCluster, isLocked, isUsable);
         BackupSummary base = baseAmong(
-                aged,
-                full -> !full.mayLackKeys()
-                        && isTrusted.test(full)
-                        && mayGo(replacedBy(full, ofCluster, contents, retention), locked),
-                evidence);
+                aged, full -> isUsable.test(full) && !freedBy.apply(full).isEmpty(), evidence);
         if (base != null) {
-            return new Deletion(replacedBy(base, ofCluster, contents, retention), base.asOf(), List.of(base));
+            return new Deletion(freedBy.apply(base), base.asOf(), List.of(base));
         }
         List<String> spare = spareMerges(aged, view, retention, isTrusted)
-                .filter(id -> mayGo(List.of(id), locked))
+                .filter(isLocked.negate())
                 .toList();
         return new Deletion(spare, List.of());
     }
@@ -90,10 +91,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
     /** The test may cost a pass over the backups, so it is put to as few as can be. */
     static @Nullable BackupSummary baseAmong(
             List<BackupSummary> newestFirst, Predicate<BackupSummary> replacesSome, Evidence evidence) {
-        List<BackupSummary> fulls = newestFirst.stream()
-                .filter(backup -> backup.startsChain()
-                        && backup.restoreOfAllKeysAt(backup.asOf()).isEmpty())
-                .toList();
+        List<BackupSummary> fulls = newestFirst.stream().filter(Pruner::isWhole).toList();
         evidence.askFor(fulls.stream().filter(replacesSome).limit(1).toList());
         // A newer full may have come of age while this one was being read, and so on for ever.
         return fulls.stream()
@@ -103,10 +101,32 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
                 .orElse(null);
     }
 
-    /** Whether there is something to delete, and the store's locks allow all of it. The newest is the likeliest to have one. */
-    private boolean mayGo(List<String> newestFirst, Map<String, Boolean> locked) {
-        return !newestFirst.isEmpty()
-                && newestFirst.stream().noneMatch(id -> locked.computeIfAbsent(id, _ -> eraser.whyLocked(id) != null));
+    private static boolean isWhole(BackupSummary backup) {
+        return backup.startsChain() && backup.restoreOfAllKeysAt(backup.asOf()).isEmpty();
+    }
+
+    /** Leaves out each backup that the store has locked, and all before it back to a usable full. */
+    private static List<String> unlocked(
+            List<String> ids,
+            List<BackupSummary> ofCluster,
+            Predicate<String> isLocked,
+            Predicate<BackupSummary> isUsable) {
+        Set<String> replaced = Set.copyOf(ids);
+        List<String> free = new ArrayList<>();
+        BackupSummary lacksItsFull = null;
+        for (BackupSummary backup : ofCluster.reversed()) {
+            if (lacksItsFull == null && replaced.contains(backup.id())) {
+                if (isLocked.test(backup.id())) {
+                    lacksItsFull = backup;
+                } else {
+                    free.add(backup.id());
+                }
+            }
+            if (lacksItsFull != null && backup.encrypted() == lacksItsFull.encrypted() && isUsable.test(backup)) {
+                lacksItsFull = null;
+            }
+        }
+        return free;
     }
 
     /**

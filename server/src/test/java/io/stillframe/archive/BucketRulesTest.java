@@ -3,7 +3,6 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MockS3;
 import io.stillframe.archive.format.BackupSpec;
@@ -95,22 +94,44 @@ class BucketRulesTest {
 
     @Test
     void aLegalHoldOnOneFullLetsLaterBackupsBePruned() {
+        putUnderLegalHold("full-50");
+
+        History.prune(archive, History.CLUSTER, 300);
+
+        List<String> left = archive.list().stream().map(BackupSummary::id).toList();
+        assertThat(left).containsExactly("full-50", "full-200");
+    }
+
+    @Test
+    void aLegalHoldOnAnIncrementalKeepsOnlyWhatItBuildsOn() {
+        History.random(1, 600, 20)
+                .backUp(
+                        archive,
+                        History.incremental(200, 250),
+                        History.incremental(250, 300),
+                        History.incremental(300, 350),
+                        History.full(400),
+                        History.full(500));
+        putUnderLegalHold("inc-250-300");
+
+        History.prune(archive, History.CLUSTER, 600);
+
+        assertThat(archive.list())
+                .extracting(BackupSummary::id)
+                .containsExactly("full-200", "inc-200-250", "inc-250-300", "full-500");
+    }
+
+    private void putUnderLegalHold(String id) {
         store.rule = request -> {
             if (request.is("HEAD")) {
                 return request.with("x-amz-version-id", "v1").answer(200, "");
             }
-            if (request.query().containsKey("legal-hold") && request.key().contains("full-50")) {
+            if (request.query().containsKey("legal-hold") && request.key().contains(id)) {
                 return request.answer(200, "<LegalHold><Status>ON</Status></LegalHold>");
             }
             return (request.query().containsKey("retention") || request.query().containsKey("legal-hold"))
                     && request.refuse(404, "NoSuchObjectLockConfiguration");
         };
-
-        History.prune(archive, History.CLUSTER, 300);
-
-        List<String> left = archive.list().stream().map(BackupSummary::id).toList();
-        assertThat(left).contains("full-50", "full-200");
-        KnownIssue.expectedToFail("full-100", () -> assertThat(left).hasSize(2));
     }
 
     @Test

@@ -183,7 +183,8 @@ final class S3Destination implements Destination {
             return null;
         }
         return "the bucket keeps every version, so deleted backups still take space. Give it a lifecycle rule with"
-                + " NoncurrentVersionExpiration, and let these credentials read it (s3:GetLifecycleConfiguration)";
+                + " NoncurrentVersionExpiration for all old versions of any size, and let these"
+                + " credentials read it (s3:GetLifecycleConfiguration)";
     }
 
     @Override

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.ExpirationStatus;
 import software.amazon.awssdk.services.s3.model.LifecycleExpiration;
 import software.amazon.awssdk.services.s3.model.LifecycleRule;
+import software.amazon.awssdk.services.s3.model.LifecycleRuleAndOperator;
 import software.amazon.awssdk.services.s3.model.LifecycleRuleFilter;
+import software.amazon.awssdk.services.s3.model.NoncurrentVersionExpiration;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.Transition;
 import software.amazon.awssdk.services.s3.model.TransitionStorageClass;
@@ -42,10 +44,26 @@ record S3Lifecycle(S3Bucket bucket, List<LifecycleRule> rules) {
 
     boolean expiresOldVersions() {
         return rules.stream()
-                .filter(rule -> rule.noncurrentVersionExpiration() != null)
+                .filter(S3Lifecycle::expiresEveryOldVersion)
                 .map(S3Lifecycle::prefixOf)
                 .anyMatch(prefix ->
                         prefix != null && bucket.keyOf(Layout.DATA + "/").startsWith(prefix));
+    }
+
+    /** A data file only ever has one version, which a rule that keeps the newest old ones spares. */
+    private static boolean expiresEveryOldVersion(LifecycleRule rule) {
+        NoncurrentVersionExpiration expiry = rule.noncurrentVersionExpiration();
+        LifecycleRuleFilter filter = rule.filter();
+        return expiry != null
+                && Objects.requireNonNullElse(expiry.newerNoncurrentVersions(), 0) == 0
+                && (filter == null || takesAnySize(filter));
+    }
+
+    private static boolean takesAnySize(LifecycleRuleFilter filter) {
+        LifecycleRuleAndOperator all = filter.and();
+        Long above = all == null ? filter.objectSizeGreaterThan() : all.objectSizeGreaterThan();
+        Long below = all == null ? filter.objectSizeLessThan() : all.objectSizeLessThan();
+        return (above == null || above == 0) && below == null;
     }
 
     /** What a rule does to the files that must be readable until they have this age; null if none harms them. */

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -212,22 +211,26 @@ class S3AnswersTest {
         assertThat(destination.whyDeletesFreeNothing() == null).isEqualTo(frees);
     }
 
-    @Test
-    void aRuleThatKeepsTheNewestOldVersionsFreesNothing() {
+    @ParameterizedTest
+    @CsvSource({
+        "'', <NewerNoncurrentVersions>3</NewerNoncurrentVersions>, true",
+        "<ObjectSizeLessThan>1000</ObjectSizeLessThan>, '', true",
+        "'', '', false"
+    })
+    void aRuleThatSparesSomeOldVersionsLeavesTheWarning(String filter, String kept, boolean warns) {
         handler = exchange -> {
             exchange.getResponseHeaders().add("x-amz-version-id", "v1");
             answer(exchange, 206, "x");
         };
         destination.read("manifests/a", 0, 1);
         handler = exchange -> answer(exchange, 200, """
-                <LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><NoncurrentVersionExpiration>
-                <NoncurrentDays>7</NoncurrentDays><NewerNoncurrentVersions>3</NewerNoncurrentVersions>
-                </NoncurrentVersionExpiration></Rule></LifecycleConfiguration>""");
+                <LifecycleConfiguration><Rule><Status>Enabled</Status><Filter>%s</Filter><NoncurrentVersionExpiration>
+                <NoncurrentDays>7</NoncurrentDays>%s
+                </NoncurrentVersionExpiration></Rule></LifecycleConfiguration>""".formatted(filter, kept));
 
         String warning = destination.whyDeletesFreeNothing();
 
-        KnownIssue.expectedToFail(
-                "the warning", () -> assertThat(warning).as("the warning").isNotNull());
+        assertThat(warning != null).isEqualTo(warns);
     }
 
     private Destination open(AwsCredentialsProvider credentials, S3Clients.Timeouts timeouts) {
