@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.gateway.Outlines.Outline;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -28,10 +29,15 @@ import java.util.stream.IntStream;
  * without returning it. So if the values fit in no reply, which writes nothing, those keys' {@link Outlines} are read apart.
  *
  * @param counting the places of those reads, whose results may lack their values' bytes
+ * @param deadline the write's
  */
-record CountingSteps(List<Step> steps, BitSet counting) {
+record CountingSteps(List<Step> steps, BitSet counting, long deadline) {
     private static final int TRIES_MAX = 5;
     private static final StepResult PRESENT = new StepResult(StepResult.Status.DONE, new byte[0]);
+
+    CountingSteps(List<Step> steps, BitSet counting) {
+        this(steps, counting, Write.NO_DEADLINE);
+    }
 
     /** Whether it may take several requests, so that later commands must not be sent behind it. */
     boolean mayNotFit() {
@@ -39,15 +45,16 @@ record CountingSteps(List<Step> steps, BitSet counting) {
     }
 
     /** For steps that are all reads. The versions are from one snapshot. */
-    CompletableFuture<List<Version>> read(Backend backend) {
+    CompletableFuture<List<Outline>> read(Backend backend) {
         List<Key> keys = steps.stream().map(Step::key).toList();
         return orIfTooLarge(
-                backend.get(keys, Request.LATEST), () -> backend.now(keys).thenCompose(now -> readApart(backend, now)));
+                backend.get(keys, Request.LATEST).thenApply(Outline::whole),
+                () -> backend.now(keys).thenCompose(now -> readApart(backend, now)));
     }
 
     CompletableFuture<Response.Written> write(Backend backend, List<Condition> watches) {
         return orIfTooLarge(
-                backend.write(new Write(watches, steps, true)),
+                backend.write(new Write(watches, steps, true, deadline)),
                 () -> liveVersions(backend).thenCompose(live -> writeGiven(backend, watches, live, TRIES_MAX)));
     }
 
@@ -57,14 +64,14 @@ record CountingSteps(List<Step> steps, BitSet counting) {
                 : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<List<Version>> readApart(Backend backend, long asOf) {
+    private CompletableFuture<List<Outline>> readApart(Backend backend, long asOf) {
         List<Key> others = keys(false);
         return Outlines.asOf(backend, keys(true), asOf).thenCompose(outlines -> {
             CompletableFuture<List<Version>> values =
                     others.isEmpty() ? CompletableFuture.completedFuture(List.of()) : backend.get(others, asOf);
             return values.thenApply(found -> {
-                Iterator<Version> counted = outlines.iterator();
-                Iterator<Version> returned = found.iterator();
+                Iterator<Outline> counted = outlines.iterator();
+                Iterator<Outline> returned = Outline.whole(found).iterator();
                 return places().mapToObj(place -> (counting.get(place) ? counted : returned).next())
                         .toList();
             });
@@ -91,7 +98,7 @@ record CountingSteps(List<Step> steps, BitSet counting) {
         BitSet known = knownPlaces(live);
         List<Step> rest =
                 places().filter(place -> !known.get(place)).mapToObj(steps::get).toList();
-        return backend.write(new Write(conditions, rest, true)).thenCompose(written -> {
+        return backend.write(new Write(conditions, rest, true, deadline)).thenCompose(written -> {
             if (written.applied()) {
                 return CompletableFuture.completedFuture(
                         new Response.Written(written.timestamp(), true, allResults(written, known)));
@@ -132,10 +139,14 @@ record CountingSteps(List<Step> steps, BitSet counting) {
     }
 
     private static boolean deletes(Step step, long timestamp) {
+        return (step instanceof Step.Set set && set.value() == null) || isOver(lifetimeOf(step), timestamp);
+    }
+
+    static Lifetime lifetimeOf(Step step) {
         return switch (step) {
-            case Step.Set set -> set.value() == null || isOver(set.lifetime(), timestamp);
-            case Step.Expire expire -> isOver(expire.lifetime(), timestamp);
-            default -> false;
+            case Step.Set set -> set.lifetime();
+            case Step.Expire expire -> expire.lifetime();
+            default -> Lifetime.KEPT;
         };
     }
 

@@ -70,8 +70,20 @@ final class ExpiryCommands {
         Key key = arguments.key();
         Arguments amount = new Arguments(List.of(arguments.bytes()));
         Only only = guardIn(arguments);
-        Step step = new Step.Expire(key, form.lifetime(amount.integer(), command), only);
+        Lifetime lifetime = form.lifetime(amount.integer(), command);
+        boolean ifSooner = only == Only.IF_SOONER || only == Only.IF_LIMITED_AND_SOONER;
+        Step step = new Step.Expire(key, ifSooner ? toEndOfMillisecond(lifetime) : lifetime, only);
         return new RedisOperation.Change(List.of(step), StringCommands::countDone);
+    }
+
+    /**
+     * Redis compares whole milliseconds, and ranges compare nanoseconds. Only a millisecond's last nanosecond is earlier than
+     * no deadline that Redis shows as the same.
+     */
+    private static Lifetime toEndOfMillisecond(Lifetime lifetime) {
+        return lifetime.kind() == Lifetime.Kind.UNTIL
+                ? Lifetime.until(Lifetime.deadlineAtMillis(Lifetime.epochMillisOf(lifetime.amount()) + 1) - 1)
+                : lifetime;
     }
 
     static RedisOperation persist(Arguments arguments) {

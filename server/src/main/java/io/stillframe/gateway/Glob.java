@@ -1,21 +1,31 @@
 package io.stillframe.gateway;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
- * A Redis glob pattern over bytes: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes. Unlike a
- * regular expression, it never takes longer than the pattern's length times the text's.
+ * A Redis glob pattern over bytes: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes. Matching
+ * runs on a network loop, so it reads each byte of a text once, and follows all ways through the pattern together.
+ *
+ * <p>An <i>element</i> is what matches one byte after the prefix. Bit n of a set of states means that n elements have matched.
  */
 final class Glob {
     static final Glob ANYTHING = new Glob(new byte[] {'*'});
 
-    /** Matching runs on a network loop, so its cost must stay small. */
+    /** It keeps a set of states within a few words. */
     private static final int BYTES_AFTER_PREFIX_MAX = 256;
 
     private static final int NO_MATCH = -1;
 
     private final byte[] pattern;
     private final int prefixLength;
+    private final int elementCount;
+
+    /** The states that a star follows, which any byte keeps. */
+    private final long[] starred;
+
+    /** For each value of a byte, the states whose next element matches it. */
+    private final long[][] advancing;
 
     Glob(byte[] pattern) {
         this.pattern = pattern;
@@ -28,6 +38,9 @@ final class Glob {
             throw new Refusal(
                     "TOOLARGE a pattern may have at most " + BYTES_AFTER_PREFIX_MAX + " bytes from its first wildcard");
         }
+        starred = new long[(pattern.length - prefixLength) / Long.SIZE + 1];
+        advancing = new long[1 << Byte.SIZE][starred.length];
+        elementCount = readElements();
     }
 
     /** What every match starts with. */
@@ -36,60 +49,80 @@ final class Glob {
     }
 
     boolean matches(byte[] text) {
-        int position = 0;
-        int afterStar = NO_MATCH;
-        int starEnd = 0;
-        int index = 0;
-        while (index < text.length) {
-            if (position < pattern.length && pattern[position] == '*') {
-                afterStar = ++position;
-                starEnd = index;
-                continue;
-            }
-            position = matchOne(position, text[index++]);
-            if (position == NO_MATCH) {
-                if (afterStar == NO_MATCH) {
-                    return false;
-                }
-                position = afterStar;
-                index = ++starEnd;
+        if (text.length < prefixLength || !Arrays.equals(text, 0, prefixLength, pattern, 0, prefixLength)) {
+            return false;
+        }
+        long[] states = new long[starred.length];
+        set(states, 0);
+        boolean endsInStar = has(starred, elementCount);
+        for (int index = prefixLength; index < text.length && !(endsInStar && has(states, elementCount)); index++) {
+            long[] matching = advancing[text[index] & 0xff];
+            long carry = 0;
+            for (int word = 0; word < states.length; word++) {
+                long advanced = states[word] & matching[word];
+                states[word] = (states[word] & starred[word]) | (advanced << 1) | carry;
+                carry = advanced >>> (Long.SIZE - 1);
             }
         }
-        while (position < pattern.length && pattern[position] == '*') {
-            position++;
-        }
-        return position == pattern.length;
+        return has(states, elementCount);
     }
 
-    /** Returns the position after the pattern's next element, if that matches the byte. */
-    private int matchOne(int position, byte actual) {
-        if (position == pattern.length) {
-            return NO_MATCH;
+    /** Returns how many there are. */
+    private int readElements() {
+        int count = 0;
+        int position = prefixLength;
+        while (position < pattern.length) {
+            if (pattern[position] == '*') {
+                set(starred, count);
+                position++;
+                continue;
+            }
+            BitSet values = new BitSet();
+            position = readElement(position, values);
+            int element = count++;
+            values.stream().forEach(value -> set(advancing[value], element));
         }
+        return count;
+    }
+
+    /** Sets the values of the bytes that the element matches, and returns the position after it. */
+    private int readElement(int position, BitSet values) {
         if (pattern[position] == '[') {
-            return matchSet(position + 1, actual & 0xff);
+            return readSet(position + 1, values);
         }
         if (pattern[position] == '?') {
+            values.set(0, advancing.length);
             return position + 1;
         }
         int literal = isEscape(position) ? position + 1 : position;
-        return pattern[literal] == actual ? literal + 1 : NO_MATCH;
+        values.set(pattern[literal] & 0xff);
+        return literal + 1;
     }
 
-    private int matchSet(int start, int actual) {
+    private int readSet(int start, BitSet values) {
         boolean negated = start < pattern.length && pattern[start] == '^';
         int position = negated ? start + 1 : start;
-        boolean found = false;
         while (position < pattern.length && pattern[position] != ']') {
             boolean escaped = isEscape(position);
             int first = escaped ? position + 1 : position;
             int last = !escaped && first + 2 < pattern.length && pattern[first + 1] == '-' ? first + 2 : first;
             int from = pattern[first] & 0xff;
             int to = pattern[last] & 0xff;
-            found |= actual >= Math.min(from, to) && actual <= Math.max(from, to);
+            values.set(Math.min(from, to), Math.max(from, to) + 1);
             position = last + 1;
         }
-        return found == negated ? NO_MATCH : Math.min(position + 1, pattern.length);
+        if (negated) {
+            values.flip(0, advancing.length);
+        }
+        return Math.min(position + 1, pattern.length);
+    }
+
+    private static void set(long[] states, int state) {
+        states[state / Long.SIZE] |= 1L << (state % Long.SIZE);
+    }
+
+    private static boolean has(long[] states, int state) {
+        return (states[state / Long.SIZE] & (1L << (state % Long.SIZE))) != 0;
     }
 
     private boolean isEscape(int position) {

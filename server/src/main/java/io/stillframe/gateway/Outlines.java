@@ -4,12 +4,14 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads for commands that return no values, and so must work however large those are. Keys whose values do not fit in
@@ -21,10 +23,23 @@ final class Outlines {
 
     private static final int SHRINK_DIVISOR = 4;
 
+    /** A version whose value may have been left out, and the summary of the whole one, which is null for a delete. */
+    record Outline(Version version, Step.Inspect.@Nullable Summary summary) {
+        static List<Outline> whole(List<Version> versions) {
+            return versions.stream()
+                    .map(version -> new Outline(version, Step.Inspect.Summary.of(version)))
+                    .toList();
+        }
+
+        static List<Version> versions(List<Outline> outlines) {
+            return outlines.stream().map(Outline::version).toList();
+        }
+    }
+
     private final Backend backend;
     private final List<Key> keys;
     private final long asOf;
-    private final List<Version> found = new ArrayList<>();
+    private final List<Outline> found = new ArrayList<>();
 
     private Outlines(Backend backend, List<Key> keys, long asOf) {
         this.backend = backend;
@@ -36,12 +51,14 @@ final class Outlines {
     static CompletableFuture<List<Version>> newest(Backend backend, List<Key> keys) {
         return backend.get(keys, Request.LATEST)
                 .exceptionallyCompose(failure -> fewerMayFit(failure, keys.size())
-                        ? backend.now(keys).thenCompose(now -> asOf(backend, keys, now))
+                        ? backend.now(keys)
+                                .thenCompose(now -> asOf(backend, keys, now))
+                                .thenApply(Outline::versions)
                         : CompletableFuture.failedFuture(failure));
     }
 
     /** For keys that are known to be too many for one reply. */
-    static CompletableFuture<List<Version>> asOf(Backend backend, List<Key> keys, long asOf) {
+    static CompletableFuture<List<Outline>> asOf(Backend backend, List<Key> keys, long asOf) {
         return new Outlines(backend, keys, asOf).readRest(fewer(keys.size()));
     }
 
@@ -72,7 +89,7 @@ final class Outlines {
         });
     }
 
-    private CompletableFuture<List<Version>> readRest(int keysAtOnce) {
+    private CompletableFuture<List<Outline>> readRest(int keysAtOnce) {
         List<Key> piece = keys.subList(found.size(), Math.min(found.size() + keysAtOnce, keys.size()));
         if (piece.isEmpty()) {
             return CompletableFuture.completedFuture(found);
@@ -90,7 +107,7 @@ final class Outlines {
         long bytes = 0;
         for (Version version : versions) {
             bytes += version.logicalBytes();
-            found.add(version.outline());
+            found.add(new Outline(version.outline(), Step.Inspect.Summary.of(version)));
         }
         return bytes < Limits.VALUE_BYTES_MAX ? Math.min(2 * keysAtOnce, keys.size()) : keysAtOnce;
     }

@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.gateway.Outlines.Outline;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -12,8 +13,9 @@ import io.stillframe.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a command asks of the store, and how the outcome becomes its reply. */
@@ -73,16 +75,31 @@ sealed interface RedisOperation {
             Reply describe(Step.Inspect.@Nullable Summary summary, long now);
         }
 
-        /** Asks for the time only if a version has a deadline. It is taken after the read, so no lifetime is overstated. */
-        static CompletableFuture<Reply> withTime(Backend backend, List<Version> read, LongFunction<Reply> reply) {
-            List<Key> limited = read.stream()
-                    .filter(Version::hasDeadline)
-                    .map(Version::key)
-                    .limit(1)
-                    .toList();
-            return limited.isEmpty()
-                    ? CompletableFuture.completedFuture(reply.apply(0))
-                    : backend.now(limited).thenApply(reply::apply);
+        /**
+         * Gives versions together with a time at which they were the newest, or 0 if none has a deadline. A time from after
+         * a read would not do, since a key may have been renewed between the two. So they are then read again.
+         */
+        static CompletableFuture<Reply> withTime(
+                Backend backend,
+                Supplier<CompletableFuture<List<Outline>>> read,
+                BiFunction<List<Outline>, Long, Reply> reply) {
+            return read.get().thenCompose(first -> {
+                List<Key> limited = first.stream()
+                        .map(Outline::version)
+                        .filter(Version::hasDeadline)
+                        .map(Version::key)
+                        .limit(1)
+                        .toList();
+                return limited.isEmpty()
+                        ? CompletableFuture.completedFuture(reply.apply(first, 0L))
+                        : backend.now(limited)
+                                .thenCompose(now ->
+                                        read.get().thenApply(again -> reply.apply(again, latest(now, again))));
+            });
+        }
+
+        private static long latest(long now, List<Outline> read) {
+            return read.stream().mapToLong(each -> each.version().timestamp()).reduce(now, Math::max);
         }
 
         @Override
@@ -92,11 +109,11 @@ sealed interface RedisOperation {
 
         @Override
         public CompletableFuture<Reply> run(Backend backend) {
-            return backend.get(keys(), Request.LATEST)
-                    .thenCompose(read -> withTime(
-                            backend,
-                            needsTime ? read : List.of(),
-                            now -> describer.describe(Step.Inspect.Summary.of(read.getFirst()), now)));
+            Supplier<CompletableFuture<List<Outline>>> read =
+                    () -> backend.get(keys(), Request.LATEST).thenApply(Outline::whole);
+            BiFunction<List<Outline>, Long, Reply> reply =
+                    (found, now) -> describer.describe(found.getFirst().summary(), now);
+            return needsTime ? withTime(backend, read, reply) : read.get().thenApply(found -> reply.apply(found, 0L));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.gateway.Outlines.Outline;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -125,14 +126,14 @@ final class Transaction {
         }
         CountingSteps counted = new CountingSteps(steps, counting);
         if (steps.stream().allMatch(Step.Read.class::isInstance)) {
-            Function<List<Version>, Reply> reply = versions -> replies(asResults(versions), 0);
+            Function<List<Outline>, Reply> reply = read -> replies(asResults(read), 0);
             return counted.mayNotFit()
                     ? new RedisOperation.Lookup(
                             keys, backend -> counted.read(backend).thenApply(reply))
-                    : new RedisOperation.Read(keys, Request.LATEST, reply);
+                    : new RedisOperation.Read(keys, Request.LATEST, reply.compose(Outline::whole));
         }
         if (steps.stream().allMatch(Step.ReadOnly.class::isInstance)) {
-            return new RedisOperation.Lookup(keys, backend -> readWithTime(backend, counted));
+            return new RedisOperation.Lookup(keys, this::readWithTime);
         }
         return counted.mayNotFit()
                 ? new RedisOperation.Deferred(keys, this::writeIfUnchanged)
@@ -153,14 +154,19 @@ final class Transaction {
     }
 
     private void addIfAllAbsent(RedisOperation.SetIfAllAbsent all) {
-        setsIfAbsent.add(steps, all.keys());
+        setsIfAbsent.add(steps.size(), all.keys().size());
         add(all.puts(), results -> new Reply.Int(results.getFirst().status() == StepResult.Status.DONE ? 1 : 0));
     }
 
-    private CompletableFuture<Reply> readWithTime(Backend backend, CountingSteps counted) {
-        return counted.read(backend)
-                .thenCompose(read ->
-                        RedisOperation.Inspection.withTime(backend, read, now -> replies(asResults(read), now)));
+    /** A get returns whole values, so here those of inspections may not fit either. */
+    private CompletableFuture<Reply> readWithTime(Backend backend) {
+        BitSet valueless = new BitSet();
+        for (int place = 0; place < steps.size(); place++) {
+            valueless.set(place, counting.get(place) || steps.get(place) instanceof Step.Inspect);
+        }
+        CountingSteps counted = new CountingSteps(steps, valueless);
+        return RedisOperation.Inspection.withTime(
+                backend, () -> counted.read(backend), (read, now) -> replies(asResults(read), now));
     }
 
     private CompletableFuture<Reply> writeIfUnchanged(Backend backend) {
@@ -203,12 +209,12 @@ final class Transaction {
         return versions;
     }
 
-    private List<StepResult> asResults(List<Version> versions) {
-        List<StepResult> results = new ArrayList<>(versions.size());
-        for (Version version : versions) {
-            Step.Inspect.Summary summary =
-                    steps.get(results.size()) instanceof Step.Inspect ? Step.Inspect.Summary.of(version) : null;
-            results.add(new StepResult(StepResult.Status.DONE, summary == null ? version.value() : summary.encode()));
+    private List<StepResult> asResults(List<Outline> read) {
+        List<StepResult> results = new ArrayList<>(read.size());
+        for (Outline outline : read) {
+            Step.Inspect.Summary summary = steps.get(results.size()) instanceof Step.Inspect ? outline.summary() : null;
+            results.add(new StepResult(
+                    StepResult.Status.DONE, summary == null ? outline.version().value() : summary.encode()));
         }
         return results;
     }

@@ -12,6 +12,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.StepResult.Status;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import java.util.ArrayList;
@@ -73,6 +74,26 @@ public final class WriteEvaluator {
                 latest, versions::add, timestamp, write.steps().size());
         Outcome outcome = evaluator.evaluate(write);
         return new Trial(outcome, versions, evaluator.deadlines.moving(), evaluator.deadlines.validBefore());
+    }
+
+    /** Runs steps one by one, without writing, to tell which keys they leave with a value. */
+    public static final class Rehearsal {
+        private final WriteEvaluator evaluator;
+
+        public Rehearsal(Function<Key, Version> latest, long timestamp) {
+            evaluator = new WriteEvaluator(latest, _ -> {}, timestamp, Integer.MAX_VALUE);
+        }
+
+        public void run(Step step) {
+            evaluator.applyStep(step);
+            if (evaluator.copiedBytes > COPIED_BYTES_MAX) {
+                throw new StillframeException(WRITE_RETURNS_TOO_MUCH.code(), WRITE_RETURNS_TOO_MUCH.message());
+            }
+        }
+
+        public boolean isLive(Key key) {
+            return evaluator.lengthOf(key) != StoredValues.ABSENT;
+        }
     }
 
     private Outcome evaluate(Write write) {
