@@ -4,6 +4,7 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -36,6 +37,7 @@ import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -423,6 +425,20 @@ class RepairTest {
         assertThat(spanOfFirstKey(repair(usual())).lostUntil()).isGreaterThan(stamp);
     }
 
+    @Test
+    void theWindowHoldsEveryLostWriteAlthoughAllClocksAreSlowAlike() {
+        form(3);
+        long stamp = loseAWriteUnseenByASlowClock(60, () -> {});
+
+        RepairReport report = repair(usual().withStoppedBy(node(3).process().wallNanos()));
+
+        assertThat(report.notes()).anyMatch(note -> note.contains("the end of the windows is unknown"));
+        long lostUntil = spanOfFirstKey(report).lostUntil();
+        KnownIssue.expectedToFail(
+                "the end of the window",
+                () -> assertThat(lostUntil).as("the end of the window").isGreaterThanOrEqualTo(stamp));
+    }
+
     private long loseAWriteUnseenByASlowClock(int slowSeconds, Runnable beforeTheWrite) {
         SimMachine survivor = machine(3);
         node(3).cutPower();
@@ -554,8 +570,50 @@ class RepairTest {
         assertThat(archive.state(null, null, false).chain().ids()).doesNotContain(round.id());
     }
 
+    @Test
+    void aStandbyKeepsNoLostWriteOfABackupThatWasDeletedAfterTheRepair() {
+        repairBehindABackup();
+        TestCluster standby = new TestCluster(simulator, "b", 3, destination);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        archive.deletions().delete(Set.of(archive.list().getLast().id()), Long.MAX_VALUE, Runnable::run);
+
+        assertThatThrownBy(() -> cluster.completed(cluster.startIncremental()))
+                .hasMessageContaining("Take a full backup");
+        cluster.completed(cluster.startFull());
+        cluster.completed(cluster.startIncremental());
+
+        standby.call(new JobCalls.PromoteJob(following.job(), false));
+        standby.completed(following);
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aStandbyKeepsNoLostWriteOfABackupThatWasDeletedBeforeTheRepair() {
+        loseNodesBehindABackup();
+        TestCluster standby = new TestCluster(simulator, "b", 3, destination);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        archive.deletions().delete(Set.of(archive.list().getLast().id()), Long.MAX_VALUE, Runnable::run);
+
+        repair(new RepairRanges(lost, URI, null, false, false, true, false));
+        cluster.completed(cluster.startIncremental());
+
+        standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
+        List<Version> kept = standby.contents();
+        List<Version> source = cluster.contents();
+        KnownIssue.expectedToFail(
+                "the standby's keys",
+                () -> assertThat(kept).as("the standby's keys").isEqualTo(source));
+    }
+
     /** Gives the time of a backup by hand that has a write of the first key, which the repair loses. */
     private long repairBehindABackup() {
+        long asOf = loseNodesBehindABackup();
+        repair(usual());
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(100);
+        return asOf;
+    }
+
+    private long loseNodesBehindABackup() {
         form(3);
         cluster.completed(cluster.startFull());
         pass(3);
@@ -565,8 +623,6 @@ class RepairTest {
         long asOf = cluster.completed(cluster.startIncremental()).asOf();
         destroy(1, 2);
         node(3).start();
-        repair(usual());
-        assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(100);
         return asOf;
     }
 

@@ -93,7 +93,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
-        Retained retained = new Retained(oldest, schedules.heldFrom(schedule), times.windows.snapshot());
+        Retained retained = new Retained(oldest, schedules.heldFrom(schedule), times.windows.snapshotFor(location));
         boolean waitedEnough = run.outage().hasLasted(MANIFESTS_PATIENCE);
         return term.archives()
                 .call(location, archive -> {
@@ -242,7 +242,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                     ? found.plan(Kind.FULL_WITH_HISTORY, start, asOf)
                     : found.plan(Kind.FULL, asOf, asOf);
         }
-        times.windows.requireFollowable(start);
+        times.windows.requireFollowable(job.order().collection(), start, asOf);
         if (start < oldest) {
             throw new StillframeException(
                     ErrorCode.TOOOLD,

@@ -26,6 +26,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a repair of ranges needs of the jobs, and does to them. */
 public record JobsInRepair(Coordinator coordinator) {
@@ -164,14 +165,25 @@ public record JobsInRepair(Coordinator coordinator) {
                 .toList();
     }
 
-    /** Fails the jobs that the window spoils, and adds it to the changes. */
-    public Changes noteWindow(String key, long exactThrough, long until, long historyFrom, Changes changes) {
+    /** Whether some backup or round on record has read a later time. */
+    public boolean haveReadAfter(long time) {
+        return coordinator.times().highestInUse() > time;
+    }
+
+    /** Fails the jobs that the window spoils, and adds it to the changes. See {@link LostWindows.Row}. */
+    public Changes noteWindow(
+            String key,
+            long exactThrough,
+            long until,
+            long historyFrom,
+            @Nullable List<String> crossedIn,
+            Changes changes) {
         spoiltBy(exactThrough, historyFrom)
                 .forEach(job -> coordinator.giveUp(
                         job,
                         JobState.FAILED,
                         "`range repair` could not bring back the state that it was reading. Run it again"));
-        return windows().put(key, new LostWindows.Row(exactThrough, until, historyFrom), changes);
+        return windows().put(key, new LostWindows.Row(exactThrough, until, historyFrom, crossedIn), changes);
     }
 
     private Stream<Job> restoresOf(List<Span> spans) {

@@ -4,6 +4,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
+import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
@@ -20,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The periods in which repaired ranges may have lost writes. No backup that this cluster completes ends inside one. So a
@@ -36,16 +38,22 @@ public final class LostWindows {
      * One period, without its start.
      *
      * @param historyFrom no job may read an earlier time
+     * @param crossedIn the only collections whose chains may lead across it, or null for all. Another may have had a
+     *     backup inside it, which a standby has applied, and which has been deleted since
      */
-    record Row(long after, long until, long historyFrom) {}
+    record Row(
+            long after,
+            long until,
+            long historyFrom,
+            @Nullable List<String> crossedIn) {}
 
     /** The part of a row of {@link #REBUILDS} that says which restores the repair found in the backups. */
     record Rebuilt(Noted supply) {}
 
     record Noted(List<RunningRestore> restores) {}
 
-    /** The periods as they were at one time. Any thread may call. */
-    public record Snapshot(List<Window> windows) {
+    /** The periods as they were at one time, for a collection in which no chain leads on from before {@code chainsFrom}. Any thread may call. */
+    public record Snapshot(List<Window> windows, long chainsFrom) {
         /**
          * The first time from {@code oldest} on at which a new backup in the collection may start. One that started at or
          * before a backup with lost writes would lead on from it, for restores or for standbys.
@@ -57,7 +65,7 @@ public final class LostWindows {
             return archive.coverage().recentContents(clusterId, oldest).backups().stream()
                     .filter(backup -> backup.clusterId().equals(clusterId) && contains(backup.asOf()))
                     .mapToLong(backup -> backup.asOf() + 1)
-                    .reduce(oldest, Math::max);
+                    .reduce(Math.max(oldest, chainsFrom), Math::max);
         }
 
         /** The backups inside a period from which another leads on beyond it, as a new schedule of version 0.7.0 did. */
@@ -98,11 +106,25 @@ public final class LostWindows {
                 .forEach(row -> noteRestores(row.supply().restores()));
     }
 
-    public Snapshot snapshot() {
-        return new Snapshot(table.rows().values().stream()
+    public Snapshot snapshotFor(Location collection) {
+        return new Snapshot(windows().toList(), chainsFrom(collection, OPEN));
+    }
+
+    private Stream<Window> windows() {
+        return table.rows().values().stream()
                 .filter(row -> row.after() < row.until())
-                .map(row -> new Window(row.after() + 1, row.until()))
-                .toList());
+                .map(row -> new Window(row.after() + 1, row.until()));
+    }
+
+    /** The first time from which a chain in the collection may lead on to the given one. */
+    private long chainsFrom(Location collection, long asOf) {
+        return table.rows().values().stream()
+                .filter(row -> row.until() < asOf
+                        && row.crossedIn() != null
+                        && !row.crossedIn().contains(collection.uri()))
+                .mapToLong(row -> row.until() + 1)
+                .max()
+                .orElse(0);
     }
 
     /** Takes in the restores of the backups that a repair uses. No job may be left to tell later backups of them. */
@@ -123,7 +145,7 @@ public final class LostWindows {
 
     /** The start of the history that leads to the time without passing through a period, or 0. */
     long wholeSince(long asOf) {
-        return snapshot().windows().stream()
+        return windows()
                 .filter(window -> window.last() < asOf)
                 .mapToLong(window -> window.last() + 1)
                 .max()
@@ -164,12 +186,17 @@ public final class LostWindows {
         }
     }
 
-    void requireFollowable(long backupTime) {
+    void requireFollowable(Location collection, long backupTime, long asOf) {
         if (contains(backupTime) || backupTime < historyFrom()) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "the collection's newest backup is as of " + Timestamps.format(backupTime)
                             + ", and `range repair` could not bring back that state. Take a full backup");
+        }
+        if (backupTime < chainsFrom(collection, asOf)) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "`range repair` did not read this collection, whose standbys may hold lost writes. Take a full backup");
         }
     }
 

@@ -89,13 +89,17 @@ final class Rebuilds {
         Changes changes = term.leader().changes();
         for (Rebuild row : rows) {
             long until = row.isFinished() ? row.outcome().openedAt() : LostWindows.OPEN;
+            long exactThrough = row.outcome().exactThrough();
+            boolean mayBeInBackups =
+                    refoundedAt > exactThrough || schedules.jobs().haveReadAfter(exactThrough);
             schedules
                     .jobs()
                     .noteWindow(
                             row.key(),
-                            row.outcome().exactThrough(),
+                            exactThrough,
                             until,
                             row.historyFrom(),
+                            mayBeInBackups ? row.supply().read() : null,
                             changes.put(table, row.key(), row.namingRestores(schedules.jobs())));
             schedules.jobs().windows().noteRestores(row.supply().restores());
             setbacks.remove(row.key());

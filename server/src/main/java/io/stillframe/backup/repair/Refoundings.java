@@ -120,7 +120,7 @@ final class Refoundings {
         Changes changes = term.leader()
                 .changes()
                 .put(table, Long.toString(at), new Row(at, row.lost(), row.forgotten(), false, row.knownThrough()));
-        schedules.jobs().noteWindow("refounded-" + at, at, at, at, changes);
+        schedules.jobs().noteWindow("refounded-" + at, at, at, at, null, changes);
         schedules.unchainBefore(at, changes);
         changes.commit();
     }

@@ -301,13 +301,16 @@ final class RepairLeader {
                         span -> notes.add(
                                 "The keys " + span
                                         + " had no leader when the repair began. Their unfinished transactions may be cut in half, and are not listed."));
-        if (term.leader().unsettledPeriods().stream()
+        List<String> ofRefounding = refoundings.notes(lost);
+        boolean unsettled = term.leader().unsettledPeriods().stream()
                 .anyMatch(period -> rows.stream()
-                        .anyMatch(row -> period.contains(row.outcome().openedAt())))) {
+                        .anyMatch(row -> period.contains(row.outcome().openedAt())));
+        if (unsettled || (!rows.isEmpty() && !ofRefounding.isEmpty())) {
             notes.add(
-                    "Most wall clocks did not confirm cluster time at the repair. If it was slow, the end of the windows is unknown: take every later write from before the repair as lost too, start feeds again with a scan, and take a full in each collection.");
+                    "If the survivors had rebooted, and their clocks and this command's were all slow, the end of the windows is unknown."
+                            + " Then count all writes up to the repair as inside, scan again for every feed, and take a full in each collection.");
         }
-        notes.addAll(refoundings.notes(lost));
+        notes.addAll(ofRefounding);
         return notes;
     }
 }

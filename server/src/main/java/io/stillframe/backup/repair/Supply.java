@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyFrom how far back a span that comes from it alone would reach
  * @param chainsEndAt the time of the repair if a schedule's collection was not read, and so may hold lost writes; or 0
  * @param restores those that the backups note
+ * @param read the URIs of all collections that were read; null from version 0.7.0
  */
 record Supply(
         @Nullable Location collection,
@@ -37,7 +38,8 @@ record Supply(
         long historyFrom,
         long chainsEndAt,
         boolean acceptsEmpty,
-        List<RunningRestore> restores) {
+        List<RunningRestore> restores,
+        @Nullable List<String> read) {
 
     /**
      * Reads the collections that the request allows.
@@ -51,8 +53,15 @@ record Supply(
             List<Location> ofSchedules,
             long oldest,
             long now) {
-        Supply none = new Supply(null, 0, 0, 0, request.acceptEmpty(), List.of());
         List<Location> asked = asked(request, ofSchedules);
+        Supply none = new Supply(
+                null,
+                0,
+                0,
+                0,
+                request.acceptEmpty(),
+                List.of(),
+                asked.stream().map(Location::uri).toList());
         List<CompletableFuture<Supply>> readings = asked.stream()
                 .map(location -> archives.call(location, archive -> {
                             DestinationCheck.requireCollection(archive, location);
@@ -85,7 +94,8 @@ record Supply(
                     newest.historyFrom,
                     readAll ? 0 : now,
                     request.acceptEmpty(),
-                    newest.restores);
+                    newest.restores,
+                    none.read);
         });
     }
 
@@ -105,13 +115,20 @@ record Supply(
                         chain.backups().getFirst().firstRestorable(),
                         0,
                         acceptsEmpty,
-                        archive.lineage().restoresIn(chain));
+                        archive.lineage().restoresIn(chain),
+                        read);
     }
 
     /** An attempt with the earlier supply may yet succeed, so chains that it has ended stay ended. */
     Supply after(Supply earlier) {
         return new Supply(
-                collection, through, historyFrom, Math.max(chainsEndAt, earlier.chainsEndAt), acceptsEmpty, restores);
+                collection,
+                through,
+                historyFrom,
+                Math.max(chainsEndAt, earlier.chainsEndAt),
+                acceptsEmpty,
+                restores,
+                read);
     }
 
     List<String> notes() {

@@ -84,7 +84,7 @@ final class Surveys {
         long oldest = coordinator.times().firstUsable(term.leader().gcThreshold());
         long saved = store.reachOf(schedule).saved();
         ManifestScrub last = scrubs.computeIfAbsent(id, _ -> new ManifestScrub(anyTimeOf(schedule), List.of()));
-        LostWindows.Snapshot lost = new JobsInRepair(coordinator).windows().snapshot();
+        LostWindows.Snapshot lost = new JobsInRepair(coordinator).windows().snapshotFor(schedule.location());
         if (!lost.windows().isEmpty() && term.cluster().hasReached(Release.V0_7_1) && checkedForLostWrites.add(id)) {
             term.archives()
                     .call(
