@@ -9,6 +9,7 @@ The verdicts below are reasoned, but for those that were built.
 |---|---|
 | A ceiling that each node saves ahead | The lost nodes ran on without the survivor, for any length of time |
 | Set cluster time from the command's clock | One fast laptop would expire keys and history for good |
+| Save each wall clock's lag, and add it after a boot | A clock that was set meanwhile looks the same, and would put the time ahead |
 | Leave every window without an end | No feed or incremental could ever pass it |
 | Put the number of repairs into cursors and manifests | Needs no clock for those two, but changes both formats, and gives the report no `lost_until` |
 | **Refuse while any witness contradicts the survivors' clocks** | Built. It moves no clock. Only a schedule's backup is heard after the ban, and only if the metadata group is lost |

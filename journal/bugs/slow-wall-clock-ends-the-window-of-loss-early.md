@@ -16,3 +16,4 @@ log, and the newest backup. It refuses a lag of over 10 s, and waits out a small
 **Test.** `RepairTest`: `aSlowWallClockIsRefusedAndOnceItIsSetTheWindowHoldsEveryLostWrite` and the two after it. The `mistimed` scenario.
 
 **Cost.** A wrong clock must be set before the repair, even a fast one. Clocks that are all slow alike, by less than the outage, still pass.
+The report says so, and `theWindowHoldsEveryLostWriteAlthoughAllClocksAreSlowAlike` is expected to fail.
