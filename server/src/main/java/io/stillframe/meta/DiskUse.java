@@ -13,6 +13,16 @@ public record DiskUse(long totalBytes, long freeBytes) {
     /** The log's next file, and a step of garbage collection. */
     private static final long FLOOR_BYTES_MAX = 64L << 20;
 
+    /** The same disk, once these bytes have been taken. Less than nothing may then be free. */
+    public DiskUse less(long bytes) {
+        return new DiskUse(totalBytes, freeBytes - bytes);
+    }
+
+    /** As it is reported. */
+    public DiskUse withoutDebt() {
+        return less(Math.min(0, freeBytes));
+    }
+
     /** The node takes no new replicas, and history should no longer be held back. */
     public boolean nearlyFull() {
         return freeBytes < 2 * reserveBytes();

@@ -56,6 +56,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     private final FileChannel lock;
     private final FileStore disk;
     private final Ballast ballast;
+    private volatile long headroomBytes;
     private volatile @Nullable Store store;
 
     private DataDirectory(Path root, Path memoFolder, long memoryBytes, FileChannel lock) throws IOException {
@@ -184,9 +185,14 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     }
 
     @Override
-    public DiskUse use() throws IOException {
-        ballast.adjustTo(measure());
-        return measure();
+    public DiskUse use(long newHeadroomBytes) throws IOException {
+        headroomBytes = newHeadroomBytes;
+        return use();
+    }
+
+    DiskUse use() throws IOException {
+        ballast.adjustTo(measure().less(headroomBytes));
+        return measure().less(headroomBytes);
     }
 
     /** Leaves a note for the next start if the failure, which ends the process, puts the data in question. */

@@ -49,5 +49,6 @@ public interface NodeDisk {
 
     Wal openLog(Environment environment, Loop rangeLoop, Wal.Past past) throws IOException;
 
-    DiskUse use() throws IOException;
+    /** Counts as used the bytes that the store may take at any moment. */
+    DiskUse use(long headroomBytes) throws IOException;
 }

@@ -88,7 +88,7 @@ record Replicas(
         if (diskAge == DiskAge.OLD) {
             throw new DamagedLogException("it has lost its end, or gone back in time, since the node last ran");
         }
-        DiskUse disk = config.disk().use();
+        DiskUse disk = config.disk().use(store.headroomBytes());
         store.setDiskSpace(disk.spareBytes(), disk.nearlyFull());
         // On a range thread, so that nothing the control loop does can delay a heartbeat or an entry.
         PeerLinks links = new PeerLinks(environment, threads.first(), self, roster::addressOf);

@@ -271,12 +271,14 @@ final class Services implements AgentConfig.Host {
     private void checkDisk() {
         if (!checkingDisk) {
             checkingDisk = true;
-            files.run(config.disk()::use).thenAccept(this::onDiskUse).whenComplete((_, _) -> checkingDisk = false);
+            files.run(() -> config.disk().use(replicas.store().headroomBytes()))
+                    .thenAccept(this::onDiskUse)
+                    .whenComplete((_, _) -> checkingDisk = false);
         }
     }
 
     private void onDiskUse(DiskUse use) {
-        frontDoor.setDisk(use);
+        frontDoor.setDisk(use.withoutDebt());
         replicas.ranges().setDiskSpace(use.spareBytes(), use.full());
         fullPeers.tick(use.full());
         replicas.store().setDiskSpace(use.spareBytes(), use.nearlyFull());

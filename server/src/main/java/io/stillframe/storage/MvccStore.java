@@ -57,6 +57,7 @@ final class MvccStore implements Store {
     private final ParcelFiles parcels;
     private final CurrentLayers current;
     private final Maintenance maintenance;
+    private final SpaceReclaimer reclaimer;
     private final LatestVersions latest;
     private final Lookups lookups;
     private final List<StoreSnapshot> standing = new CopyOnWriteArrayList<>();
@@ -78,7 +79,8 @@ final class MvccStore implements Store {
         lookups = new Lookups(latest, folder, threads);
         maintenance = new Maintenance(current, catalog, cache, sizes, policy, demand, threshold, threads);
         maintenance.start();
-        new SpaceReclaimer(current, catalog, maintenance, policy, demand, threads).start();
+        reclaimer = new SpaceReclaimer(engine, current, catalog, maintenance, policy, demand, threads);
+        reclaimer.start();
     }
 
     @Override
@@ -162,6 +164,12 @@ final class MvccStore implements Store {
     @Override
     public void setDiskSpace(long spareBytes, boolean isShort) {
         maintenance.setDiskSpace(spareBytes, isShort);
+        reclaimer.setDiskSpace(spareBytes, isShort);
+    }
+
+    @Override
+    public long headroomBytes() {
+        return engine.headroomBytes();
     }
 
     @Override

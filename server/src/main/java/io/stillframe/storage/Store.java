@@ -82,6 +82,9 @@ public interface Store extends AutoCloseable {
      */
     void setDiskSpace(long spareBytes, boolean isShort);
 
+    /** The disk space that it may take at any moment, for work that cannot wait for room. Nothing else may count on that. */
+    long headroomBytes();
+
     /** Paces compactions by the flow, whose limits the store sets. Until then they run freely. Never waits. */
     void setCompactionPace(Flow flow);
 

@@ -208,6 +208,10 @@ public final class SimDisk implements NodeDisk {
     }
 
     @Override
+    public DiskUse use(long headroomBytes) {
+        return use().less(headroomBytes);
+    }
+
     public DiskUse use() {
         return capacityBytes == 0 ? use : new DiskUse(capacityBytes, capacityBytes - usedBytes());
     }

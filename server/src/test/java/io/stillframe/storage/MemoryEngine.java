@@ -85,6 +85,14 @@ final class MemoryEngine implements Engine {
     public void compact(Table table, Bounds bounds) {}
 
     @Override
+    public long headroomBytes() {
+        return 0;
+    }
+
+    @Override
+    public void shrink(long roomBytes) {}
+
+    @Override
     public void close() {
         flush();
     }

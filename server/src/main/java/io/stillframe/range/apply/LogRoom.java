@@ -20,6 +20,9 @@ public final class LogRoom {
     /** Compactions get half of the spare space, and an entry is stored twice: in the log, and in the store. */
     private static final int SPARE_PER_UNFLUSHED_BYTE = 4;
 
+    /** What transactions hold may be saved with its range, compacted there, and written as versions. None of that can wait. */
+    private static final int SPARE_PER_HELD_BYTE = 3;
+
     private static final long FLUSH_BYTES_MIN = 1 << 20;
 
     private static final long KEPT_BYTES_MAX = 8L << 30;
@@ -118,9 +121,8 @@ public final class LogRoom {
         return unmeasured + bytes <= spareForRewrites() / (unmeasured == 0 ? 1 : 2);
     }
 
-    /** What transactions hold has yet to be written as versions, and may be saved with its range first. Neither can wait. */
     private long spareForRewrites() {
-        return spareBytes - 2 * held.heldBytes();
+        return spareBytes - SPARE_PER_HELD_BYTE * held.heldBytes();
     }
 
     Mark written() {

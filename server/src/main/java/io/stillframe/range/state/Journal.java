@@ -63,6 +63,9 @@ final class Journal {
 
     private long trimmedBelow;
 
+    /** What transactions hold in all ranges. */
+    private long heldBytes;
+
     /** For each range with unsaved changes, the first page that has some; oldest first. */
     private final SequencedMap<RangeState, Long> unsavedSince = new LinkedHashMap<>();
 
@@ -108,18 +111,30 @@ final class Journal {
         switch (change) {
             case JournalPage.Advanced(RangeState state) -> {
                 memory.onUsed(state, commits);
+                countHeld(state, state.heldBytes());
                 unsavedSince.putIfAbsent(state, pageNumber);
             }
             case JournalPage.Saved(RangeState state, byte[] encoded) -> {
                 memory.onUsed(state, commits);
+                countHeld(state, state.heldBytes());
                 write(state, encoded, batch);
             }
             case JournalPage.Forgotten(RangeState state) -> {
                 memory.forget(state);
+                countHeld(state, 0);
                 unsavedSince.remove(state);
                 batch.deleteSystem(numbered(STATES, state.shape.id()));
             }
         }
+    }
+
+    private void countHeld(RangeState state, long bytes) {
+        heldBytes += bytes - state.countedHeldBytes;
+        state.countedHeldBytes = bytes;
+    }
+
+    private void save(RangeState state, Store.Batch batch) {
+        write(state, state.encode(newAnchors.get()), batch);
     }
 
     private void write(RangeState state, byte[] encoded, Store.Batch batch) {
@@ -136,12 +151,19 @@ final class Journal {
         if (oldestNeeded() < overdueBelow) {
             unsavedSince.entrySet().stream()
                     .takeWhile(unsaved -> unsaved.getValue() < overdueBelow)
+                    .filter(unsaved -> isWorthSaving(unsaved.getKey(), pageNumber - unsaved.getValue()))
                     .map(Map.Entry::getKey)
                     .filter(Journal::isFree)
                     .limit(tuning.valueOf(SAVES_PER_BATCH_MAX))
                     .toList()
-                    .forEach(state -> write(state, state.encode(newAnchors.get()), batch));
+                    .forEach(state -> save(state, batch));
         }
+    }
+
+    /** A save repeats what its range holds. So all such saves together wait until they free as much as they write. */
+    private boolean isWorthSaving(RangeState state, long laterPageBytes) {
+        return laterPageBytes >= heldBytes
+                || state.countedHeldBytes <= Math.max(JournalPage.SMALL_ROW_BYTES, memory.bytesOf(state));
     }
 
     /** The ranges of about each writer's last batch stay, or a busy one would be saved and read for each write. */
@@ -149,7 +171,7 @@ final class Journal {
         for (RangeState idle; (idle = memory.nextToLeave(commits - writers, Journal::isFree)) != null; ) {
             if (unsavedSince.containsKey(idle)) {
                 idle.dropLargeReplies();
-                write(idle, idle.encode(), batch);
+                save(idle, batch);
             }
             shelve(idle);
         }

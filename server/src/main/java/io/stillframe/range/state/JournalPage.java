@@ -29,8 +29,8 @@ final class JournalPage {
 
     private static final Knob BATCH_BYTES = Knob.limit("bytes of states and receipts in a batch", 8 << 20);
 
-    /** A larger row is saved again as soon as all its receipts have expired, so that no start has to read them. */
-    private static final int SMALL_ROW_BYTES = 32 << 10;
+    /** A larger row is saved again as soon as all its receipts and holds have ended, so that no start has to read them. */
+    static final int SMALL_ROW_BYTES = 32 << 10;
 
     sealed interface Change {}
 
@@ -89,7 +89,7 @@ final class JournalPage {
 
     /** Notes the entries that the range has applied in this batch, none of which changed its shape or form. */
     void addPosition(RangeState state) {
-        if (state.savedBytes > SMALL_ROW_BYTES && !state.hasReceipts()) {
+        if (state.savedBytes > SMALL_ROW_BYTES && !state.hasReceipts() && !state.hasHolds()) {
             save(state);
             return;
         }

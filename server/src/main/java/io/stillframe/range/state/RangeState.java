@@ -45,6 +45,9 @@ public final class RangeState {
     /** The size of its row in the store. */
     int savedBytes;
 
+    /** Its {@link #heldBytes} as of its last commit. The journal's lock guards it. */
+    long countedHeldBytes;
+
     /** Whether the next entry waits for cold keys. It is not stored. */
     boolean parked;
 
@@ -231,6 +234,15 @@ public final class RangeState {
 
     public HeldKeys heldKeys() {
         return heldKeys;
+    }
+
+    boolean hasHolds() {
+        return holds != null && !holds.isEmpty();
+    }
+
+    /** The batch in hand counts only if it has ended every hold. */
+    long heldBytes() {
+        return hasHolds() ? heldKeys.heapBytes() : 0;
     }
 
     boolean hasReceipts() {

@@ -28,6 +28,11 @@ final class ReceiptMemory {
         }
     }
 
+    long bytesOf(RangeState state) {
+        Use use = uses.get(state);
+        return use == null ? 0 : use.bytes();
+    }
+
     void forget(RangeState state) {
         Use use = uses.remove(state);
         bytes -= use == null ? 0 : use.bytes();

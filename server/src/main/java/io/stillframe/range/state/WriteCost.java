@@ -28,8 +28,8 @@ public record WriteCost(long heapBytes, long broughtBytes, long rewrittenBytes) 
 
     private static final int INTEGER_BYTES_MAX = Long.toString(Long.MIN_VALUE).length();
 
-    /** In a page of the journal, in a saved state, in the engine's compaction of those, and as a version. */
-    private static final int COPIES_OF_HELD_VALUE = 4;
+    /** In a page of the journal, in a saved state, in the engine's compaction of each, and as a version. */
+    private static final int COPIES_OF_HELD_VALUE = 5;
 
     /** Whatever is written between now and the command's turn. It reads nothing. */
     public static WriteCost atMost(LogCommand command) {

@@ -23,6 +23,12 @@ public interface Engine extends AutoCloseable {
     /** Gives back the space of rows deleted within the bounds. It may take long. */
     void compact(Table table, Bounds bounds);
 
+    /** The most disk space that it may yet take for rows that it has, without asking. */
+    long headroomBytes();
+
+    /** Gives back the space of outdated system rows, if they are many and the others can be copied in this room. It may take long. */
+    void shrink(long roomBytes);
+
     @Override
     void close();
 

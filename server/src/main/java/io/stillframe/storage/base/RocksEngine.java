@@ -16,8 +16,10 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -97,6 +99,41 @@ public final class RocksEngine implements Engine {
     public void compact(Table table, Bounds bounds) {
         handle.run(
                 database -> database.compactRange(handle.family(table), bounds.start(), bounds.end(), compactOptions));
+    }
+
+    /** A compaction may copy every file before it deletes any. What is buffered becomes a file first. */
+    @Override
+    public long headroomBytes() {
+        return 2 * property("rocksdb.cur-size-all-mem-tables") + fileBytes();
+    }
+
+    @Override
+    public void shrink(long roomBytes) {
+        long keptBytes = handle.call(this::rowBytes);
+        if (keptBytes <= Math.min(roomBytes, fileBytes()) / 2) {
+            handle.run(database -> database.compactRange(handle.family(Table.SYSTEM), null, null, compactOptions));
+        }
+    }
+
+    private long rowBytes(RocksDB database) throws RocksDBException {
+        byte[] unread = new byte[1];
+        long bytes = 0;
+        try (ReadOptions options = new ReadOptions().setFillCache(false);
+                RocksIterator rows = database.newIterator(handle.family(Table.SYSTEM), options)) {
+            for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+                bytes += (long) rows.key(unread) + rows.value(unread);
+            }
+            rows.status();
+        }
+        return bytes;
+    }
+
+    private long fileBytes() {
+        return property("rocksdb.live-sst-files-size");
+    }
+
+    private long property(String name) {
+        return handle.call(database -> database.getLongProperty(handle.family(Table.SYSTEM), name));
     }
 
     @Override

@@ -61,6 +61,8 @@ final class RocksTuning implements AutoCloseable {
                 .setCreateIfMissing(create)
                 .setCreateMissingColumnFamilies(create)
                 .setAtomicFlush(true)
+                // Or each compaction would take 70 MiB at once, however little it writes.
+                .setAllowFAllocate(false)
                 .setAllowConcurrentMemtableWrite(false)
                 .setMaxBackgroundJobs(4)
                 .setRateLimiter(own(new RateLimiter(BACKGROUND_BYTES_PER_SECOND, RATE_REFILL_MICROS)))

@@ -2,7 +2,6 @@ package io.stillframe.range.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.environment.Tuning;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
@@ -91,10 +90,7 @@ class WriteCostTest {
                             Key.EMPTY, new TryId(1, number), state.applied().timestamp() + 1));
         }
 
-        long uncharged = written - charged;
-        KnownIssue.expectedToFail(
-                "bytes beyond the charge",
-                () -> assertThat(uncharged).as("bytes beyond the charge").isNotPositive());
+        assertThat(written).isLessThanOrEqualTo(charged);
     }
 
     @Test
@@ -125,6 +121,20 @@ class WriteCostTest {
         RangeState recovered = rangeStore(Anchors::shared).recover().states().getFirst();
         RangeState decoded = RangeState.decode(LogForm.TAGGED, state.encode(Anchors.shared()));
         assertThat(List.of(recovered, decoded)).allMatch(read -> Arrays.equals(read.encode(), state.encode()));
+    }
+
+    @Test
+    void aStateThatIsSavedToShelveItsReceiptsHasEachAnchorOnce() {
+        ranges = new RangeStore(store, Tuning.USUAL, 1, 1, Anchors::shared);
+        ranges.found(List.of(state));
+        apply(widePrepare(1));
+        Write write = new Write(List.of(), List.of(Step.put(Key.of("other"), new byte[1])), false);
+        apply(new LogCommand.Attempt(7, 1, 1, 1, new long[0], write));
+
+        ranges.confirm(Map.of());
+
+        assertThat(state.receiptBytesInMemory()).isZero();
+        assertThat(state.savedBytes).isBetween(8000, 50_000);
     }
 
     @Test
