@@ -23,6 +23,11 @@ public record DiskUse(long totalBytes, long freeBytes) {
         return less(Math.min(0, freeBytes));
     }
 
+    /** The same disk, once all its room is spoken for. */
+    public DiskUse filled() {
+        return full() ? this : less(roomBytes() + 1);
+    }
+
     /** The node takes no new replicas, and history should no longer be held back. */
     public boolean nearlyFull() {
         return freeBytes < 2 * reserveBytes();

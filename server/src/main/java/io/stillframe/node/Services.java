@@ -277,10 +277,11 @@ final class Services implements AgentConfig.Host {
         }
     }
 
-    private void onDiskUse(DiskUse use) {
+    private void onDiskUse(DiskUse measured) {
+        DiskUse use = replicas.ranges().hasLackedRoom() ? measured.filled() : measured;
         frontDoor.setDisk(use.withoutDebt());
-        replicas.ranges().setDiskSpace(use.spareBytes(), use.full());
+        replicas.ranges().setDiskSpace(measured.spareBytes(), use.full());
         fullPeers.tick(use.full());
-        replicas.store().setDiskSpace(use.spareBytes(), use.nearlyFull());
+        replicas.store().setDiskSpace(measured.spareBytes(), use.nearlyFull());
     }
 }

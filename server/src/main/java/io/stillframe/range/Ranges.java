@@ -92,6 +92,9 @@ public interface Ranges {
     /** Says how much more the disk can store. A full one takes no copies, and in the end no entries. */
     void setDiskSpace(long spareBytes, boolean full);
 
+    /** Whether a replica has long lacked the disk space to apply its next entry, at any time since the last call. */
+    boolean hasLackedRoom();
+
     /** Says how to tell whether a node, this one included, has a full disk. Any thread may ask the predicate. */
     void watchFullDisks(IntPredicate isFull);
 

@@ -2,6 +2,8 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
@@ -13,7 +15,6 @@ import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,18 +57,62 @@ class CostlyWritesTest {
     }
 
     @Test
-    void thoseOfTinyValuesHoldUpNoOtherWrite() {
+    void thoseThatAreChargedTheMostHoldUpNoOtherWrite() {
+        cluster.result(cluster.client().put(KEY, new byte[70_000]));
         cluster.nodes.forEach(this::shrinkDisk);
         cluster.runFor(Duration.ofSeconds(2));
 
-        List<CompletableFuture<Response.Written>> appends = IntStream.range(0, APPENDS)
-                .mapToObj(number -> append(Key.of("tiny/" + number)))
-                .toList();
+        List<CompletableFuture<Response.Written>> appends =
+                Stream.generate(this::append).limit(APPENDS).toList();
         cluster.result(cluster.client().put(Key.of("other"), new byte[1]));
 
         assertThat(appends.stream().filter(CompletableFuture::isDone).count())
                 .as("appends that waited for room, and went first all the same")
                 .isLessThan(APPENDS / 10);
+    }
+
+    @Test
+    void thoseOfTinyValuesAreLoggedTogetherOnASmallDisk() {
+        cluster.nodes.forEach(this::shrinkDisk);
+        cluster.runFor(Duration.ofSeconds(2));
+        Key tiny = Key.of("tiny");
+        cluster.result(append(tiny));
+        cluster.nodes.forEach(node -> node.stall("writer", Duration.ofMillis(500)));
+
+        List<CompletableFuture<Response.Written>> appends =
+                Stream.generate(() -> append(tiny)).limit(20).toList();
+
+        long first = cluster.result(appends.getFirst()).timestamp();
+        assertThat(cluster.result(appends.getLast()).timestamp() - first)
+                .as("the time between their stamps, while none was applied")
+                .isLessThan(Duration.ofMillis(250).toNanos());
+    }
+
+    @Test
+    void aReplicaThatWaitsForRoomIsReportedAndCanLeave() {
+        cluster.set("history.retention", "1h");
+        TestNode spare = cluster.add("");
+        spare.start();
+        cluster.awaitServing();
+        cluster.place(KEY, List.of(1, 2, 3));
+        TestNode tight = cluster.withId(3);
+        cluster.call(new Admin.MoveLease(KEY, 1));
+        cluster.result(cluster.client().put(KEY, new byte[3 << 20]));
+        cluster.runFor(Duration.ofMinutes(2));
+        // It is not full, but has less than the value to spare.
+        tight.disk.use = new DiskUse(8 << 20, 3 << 20);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        cluster.result(append());
+
+        cluster.eventually(
+                "the report of a full disk",
+                () -> cluster.status().nodes().stream()
+                        .anyMatch(node -> node.id() == 3 && node.disk().full()));
+        cluster.call(new Admin.DrainNode(3, false));
+        cluster.eventually(
+                "the end of the replica", () -> !tight.disk.store().latest(KEY).isLive());
+        assertThat(spare.disk.store().latest(KEY).isLive()).isTrue();
     }
 
     @Test

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,10 +128,20 @@ class TimeAfterOutageTest {
         assertTellsTheTimeBesideAStuckDelete(three, ofAllNodes);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nowDoesNotWaitThoughFullDisksHaveStoppedEveryRange(boolean ofAllNodes) {
+        assertTellsTheTimeBesideAStuckDelete(TestCluster.of(3), ofAllNodes);
+    }
+
     @Test
-    void nowDoesNotWaitThoughFullDisksHaveStoppedEveryRange() {
-        KnownIssue.expectedToFail(
-                "the question for the time", () -> assertTellsTheTimeBesideAStuckDelete(TestCluster.of(3), false));
+    void norDoesItWhereTheMetadataGroupHasOtherVoters() {
+        TestCluster five = TestCluster.of(5);
+        five.place(
+                KEY,
+                Stream.of(3, 4, 0).map(number -> five.nodes.get(number).id()).toList());
+
+        KnownIssue.expectedToFail("the question for the time", () -> assertTellsTheTimeBesideAStuckDelete(five, false));
     }
 
     @Test
@@ -263,17 +274,17 @@ class TimeAfterOutageTest {
                 : cluster.result(cluster.newClient(fourth).now(span));
     }
 
-    private static void assertTellsTheTimeBesideAStuckDelete(TestCluster three, boolean ofAllNodes) {
-        three.set("replication.check-rate", "16KiB");
-        three.nodes.subList(1, 3).forEach(node -> node.disk.use = SimDisk.EXHAUSTED);
-        three.runFor(Duration.ofSeconds(20));
-        CompletableFuture<Long> stuck = three.client().delete(KEY);
-        three.runFor(Duration.ofSeconds(2));
+    private static void assertTellsTheTimeBesideAStuckDelete(TestCluster tight, boolean ofAllNodes) {
+        tight.set("replication.check-rate", "16KiB");
+        tight.nodes.stream().skip(1).forEach(node -> node.disk.use = SimDisk.EXHAUSTED);
+        tight.runFor(Duration.ofSeconds(20));
+        CompletableFuture<Long> stuck = tight.client().delete(KEY);
+        tight.runFor(Duration.ofSeconds(2));
 
         CompletableFuture<?> now = ofAllNodes
-                ? three.send(three.nodes.getFirst(), new Now())
-                : three.client().now(OF_KEY);
-        three.runFor(Duration.ofMillis(500));
+                ? tight.send(tight.nodes.getFirst(), new Now())
+                : tight.client().now(OF_KEY);
+        tight.runFor(Duration.ofMillis(500));
 
         assertThat(stuck).isNotDone();
         assertThat(now).as("the question for the time").isCompleted();

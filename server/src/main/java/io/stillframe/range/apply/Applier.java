@@ -47,6 +47,9 @@ public final class Applier {
 
     private static final Duration ROOM_PAUSE = Duration.ofMillis(100);
 
+    /** Longer than it takes to flush what is in flight, delete what that outdates, and measure the disk. */
+    private static final Duration ROOM_PATIENCE = Duration.ofSeconds(10);
+
     /** Hears of results, and of an entry that this node cannot apply. */
     public interface Listener {
         void onApplied(Replica replica, ApplyTask task, Applied result);
@@ -195,6 +198,7 @@ public final class Applier {
         long from = replica.dispatchedIndex() + 1;
         if (replica.isGone()
                 || replica.isHeld()
+                || replica.awaitsRoom()
                 || (replica.isStalled() && !replica.isStranded())
                 || replica.trust() == Trust.DIFFERS
                 || !replica.hasData()
@@ -338,20 +342,28 @@ public final class Applier {
         if (result.lackedBytes() > 0) {
             replica.hold();
             // A later task of the replica's may still be with the writer, which will do nothing with it.
-            writer.run(_ -> {}, () -> loop.strand().execute(() -> resumeWithRoom(replica, result)));
+            writer.run(_ -> {}, () -> loop.strand().execute(() -> awaitRoom(replica, result.lackedBytes())));
         }
     }
 
-    private void resumeWithRoom(Replica replica, Applied stopped) {
-        if (scheduler.isStopped() || replica.isGone()) {
+    private void awaitRoom(Replica replica, long bytes) {
+        replica.letGo();
+        replica.awaitRoom();
+        resumeWithRoom(replica, replica.state(), bytes, node.loop().nanoTime());
+    }
+
+    private void resumeWithRoom(Replica replica, RangeState state, long bytes, long sinceNanos) {
+        if (scheduler.isStopped() || replica.isGone() || replica.state() != state) {
             return;
         }
-        if (room.mayRewrite(stopped.lackedBytes())) {
-            replica.onDispatched(stopped.position().index());
-            replica.resume();
-        } else {
-            loop.strand().schedule(ROOM_PAUSE, () -> resumeWithRoom(replica, stopped));
+        if (room.mayRewrite(bytes)) {
+            replica.onRoom();
+            return;
         }
+        if (node.loop().nanoTime() - sinceNanos > ROOM_PATIENCE.toNanos()) {
+            room.noteLongWait();
+        }
+        loop.strand().schedule(ROOM_PAUSE, () -> resumeWithRoom(replica, state, bytes, sinceNanos));
     }
 
     /** A task of the replica's may still be with the writer, which will do nothing with it. */

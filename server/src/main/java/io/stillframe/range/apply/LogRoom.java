@@ -6,6 +6,7 @@ import io.stillframe.raft.RaftLog;
 import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.state.WriteCost;
 import io.stillframe.wal.Wal;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -52,6 +53,7 @@ public final class LogRoom {
     private volatile Mark measured = Mark.START;
 
     private long graceBytes = GRACE_BYTES;
+    private final AtomicBoolean longWait = new AtomicBoolean();
 
     /** How much the node has written since its start. */
     record Mark(long loggedBytes, long rewrittenBytes) {
@@ -79,7 +81,7 @@ public final class LogRoom {
 
     /** Any thread. Whether a leader may log the write now. Its own size is not added to the others', so a large one cannot starve. */
     public boolean admits(WriteCost cost) {
-        if (!cost.addsValues() || (cost.rewrittenBytes() == 0 && spareBytes >= AMPLE_BYTES)) {
+        if (!cost.addsValues() || (cost.rewrittenBytes() == 0 && isAmple())) {
             return true;
         }
         // Promises are for the worst case. A few hundred new lifetimes of tiny values must not hold up other writes.
@@ -113,6 +115,20 @@ public final class LogRoom {
 
     synchronized boolean mayRewrite(long bytes) {
         return fits(bytes) || bytes <= graceBytes;
+    }
+
+    void noteLongWait() {
+        longWait.set(true);
+    }
+
+    /** Any thread. Whether a committed entry has been found to wait long for room, since the last call. */
+    public boolean takeLongWait() {
+        return longWait.getAndSet(false);
+    }
+
+    /** Any thread. Whether writes may as well be admitted by the most that they can cost. */
+    public boolean isAmple() {
+        return spareBytes >= AMPLE_BYTES;
     }
 
     /** One at a time may also take the compactions' half. */

@@ -251,7 +251,7 @@ public final class CopyReceiver {
     }
 
     private static boolean mayReplace(Replica existing, RangeState offered) {
-        return existing.isQuiet()
+        return existing.mayBeGivenUp()
                 && existing.probation.isOver()
                 && offered.shape().generation() >= existing.shape().generation()
                 && offered.applied().index() >= Math.max(existing.releasedIndex(), existing.log.baseIndex());

@@ -370,6 +370,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     @Override
+    public boolean hasLackedRoom() {
+        return shared.room.takeLongWait();
+    }
+
+    @Override
     public void setDiskSpace(long spareBytes, boolean full) {
         shared.room.setDiskSpace(spareBytes, full);
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes and seals that this replica proposes as leader. The caller of each write is answered exactly once. */
 final class Proposals {
-    private record Proposal(long index, Consumer<Response> reply) {}
+    private record Proposal(long index, int bytes, Consumer<Response> reply) {}
 
     /** The newest empty entry that this leader logged for a reader, and the last change before it. */
     private record Seal(long index, long term, long changedAt) {}
@@ -22,6 +22,7 @@ final class Proposals {
     private final NodeServices shared;
     private final Replica replica;
     private final Deque<Proposal> pending = new ArrayDeque<>(0);
+    private long pendingBytes;
     private @Nullable Seal lastSeal;
 
     Proposals(NodeServices shared, Replica replica) {
@@ -34,7 +35,8 @@ final class Proposals {
         replica.marks.mark(footprint, replica.log.lastTimestamp());
         Entry entry = leadership.propose(Entry.Kind.DATA, command, stamping);
         replica.marks.onStamped(entry.timestamp());
-        pending.add(new Proposal(entry.index(), reply));
+        pending.add(new Proposal(entry.index(), command.length, reply));
+        pendingBytes += command.length;
         shared.catchUp().onProposed(command.length);
     }
 
@@ -59,7 +61,7 @@ final class Proposals {
     void onApplied(long index, Response outcome) {
         Proposal first = pending.peek();
         if (first != null && first.index() == index) {
-            pending.remove().reply().accept(outcome);
+            answer(pending.remove(), outcome);
         }
     }
 
@@ -67,7 +69,16 @@ final class Proposals {
     void abandonAfter(long commit) {
         traces.clear();
         while (!pending.isEmpty() && pending.getLast().index() > commit) {
-            pending.removeLast().reply().accept(Replica.UNSETTLED);
+            answer(pending.removeLast(), Replica.UNSETTLED);
         }
+    }
+
+    long pendingBytes() {
+        return pendingBytes;
+    }
+
+    private void answer(Proposal proposal, Response outcome) {
+        pendingBytes -= proposal.bytes();
+        proposal.reply().accept(outcome);
     }
 }

@@ -322,13 +322,13 @@ public final class Lifecycle implements Applier.Listener {
     /** Deletes the replica if the descriptor, of its own range or of the one that holds its start, outdates it. */
     public void retireIfObsolete(Replica replica, RangeDescriptor current) {
         replica.probation.onDescriptor(replica.descriptor(), current);
-        if (current.generation() <= replica.shape().generation() || !replica.isQuiet()) {
+        if (current.generation() <= replica.shape().generation() || !replica.mayBeGivenUp()) {
             return;
         }
         boolean sameRange = current.id() == replica.id;
         if (sameRange && !current.hasMember(node.id())) {
             destroy(replica, Tombstone.at(current.generation()));
-        } else if (!sameRange && hasTakenIn(current, replica) && !isAwaitedByLeft(replica)) {
+        } else if (!sameRange && replica.isQuiet() && hasTakenIn(current, replica) && !isAwaitedByLeft(replica)) {
             destroy(replica, Tombstone.MERGED_AWAY);
         } else {
             replica.onLaterDescriptor(current);

@@ -3,6 +3,7 @@ package io.stillframe.range.serve;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
@@ -42,6 +43,12 @@ public final class EarlyReads {
                 store.fetchLatest(key, _ -> queued.release(bytes), _ -> queued.release(bytes));
             }
         }
+    }
+
+    /** The logical bytes of the key's newest version, or -1 if that has not been read. */
+    int storedBytes(Key key) {
+        Version cached = store.cachedLatest(key);
+        return cached == null ? -1 : cached.logicalBytes();
     }
 
     private boolean isServedHere(Key key) {

@@ -2,6 +2,7 @@ package io.stillframe.range.serve;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.Ranges.LeaseTime;
 import io.stillframe.range.clock.ClusterClock;
@@ -11,8 +12,10 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.Waiter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +49,8 @@ final class Present {
             oncePassed(replica, now, reply);
         } else {
             Replica sealer = awaitsWrite(replica) ? requireNonNullElse(liveliestLeaseholder(), replica) : replica;
-            room.admit(sealer, () -> sealer.await(new AfterSeal(now, reply), SEAL_PATIENCE));
+            List<Replica> standIns = awaitsWrite(sealer) ? standInsFor(sealer) : List.of();
+            room.admit(sealer, () -> sealer.await(new AfterSeal(now, standIns, reply), SEAL_PATIENCE));
         }
     }
 
@@ -67,8 +71,30 @@ final class Present {
     private @Nullable Replica liveliestLeaseholder() {
         return replicas.inKeyOrder().stream()
                 .filter(replica -> replica.view().holdsLease())
-                .reduce((one, other) -> liveliness(other) > liveliness(one) ? other : one)
+                .reduce(Present::livelier)
                 .orElse(null);
+    }
+
+    /**
+     * An entry of a range that the node only follows does as well. So does one of the metadata group, which full disks never
+     * stop. But a new timeline is sure to hear of that only if some range has the same voters.
+     */
+    private List<Replica> standInsFor(Replica stuck) {
+        Stream<Replica> followed = replicas.inKeyOrder().stream()
+                .filter(replica -> !replica.view().holdsLease())
+                .reduce(Present::livelier)
+                .stream();
+        Stream<Replica> metadata = Stream.ofNullable(replicas.get(RangeDescriptor.META_ID))
+                .filter(group -> votersOf(group).equals(votersOf(stuck)));
+        return Stream.concat(followed, metadata).toList();
+    }
+
+    private static Set<Integer> votersOf(Replica replica) {
+        return Set.copyOf(replica.view().shape().descriptor().voters());
+    }
+
+    private static Replica livelier(Replica one, Replica other) {
+        return liveliness(other) > liveliness(one) ? other : one;
     }
 
     /** The one that last applied an entry is the least likely to be stuck. */
@@ -87,9 +113,11 @@ final class Present {
 
     private final class AfterSeal implements Waiter {
         private final Response.Done now;
+        private final List<Replica> standIns;
         private final Consumer<Response> reply;
 
-        AfterSeal(Response.Done now, Consumer<Response> reply) {
+        AfterSeal(Response.Done now, List<Replica> standIns, Consumer<Response> reply) {
+            this.standIns = standIns;
             this.now = now;
             this.reply = reply;
         }
@@ -100,6 +128,7 @@ final class Present {
                 oncePassed(replica, now, reply);
             } else if (replica.view().holdsLease()) {
                 replica.seal(now.timestamp());
+                standIns.forEach(other -> other.loop.strand().execute(() -> other.askForSeal(now.timestamp())));
                 return false;
             } else {
                 abandon();

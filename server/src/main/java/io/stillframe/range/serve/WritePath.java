@@ -2,6 +2,7 @@ package io.stillframe.range.serve;
 
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * entry is applied, in {@code range.state}.
  */
 final class WritePath {
+    /** Each look at a stored value copies it, so a write that waits looks at a larger one only once. */
+    private static final int SMALL_VALUE_BYTES = 64 << 10;
+
     private final LocalNode node;
     private final ClusterClock clock;
     private final ReplicaTable replicas;
@@ -106,13 +110,14 @@ final class WritePath {
     class PendingWrite extends Pending {
         final Footprint footprint;
         private final byte[] command;
-        private final WriteCost cost;
         private final boolean isAttempt;
         private final boolean isPrepare;
         private final @Nullable Span heldSpan;
         private final boolean hasTurn;
         private final Duration patience;
         private final Proposal.Stamper stamper;
+        private WriteCost cost;
+        private boolean mayCostLess;
         private long stamp;
 
         PendingWrite(Proposal proposal, Footprint footprint, Consumer<Response> reply) {
@@ -122,6 +127,7 @@ final class WritePath {
             // A coordinator has seen that every node is upgraded, even if this one has not heard yet.
             this.command = routed.encode(routed instanceof LogCommand.OfTransaction ? LogForm.TAGGED : node.logForm());
             this.cost = WriteCost.atMost(routed);
+            this.mayCostLess = cost.rewrittenBytes() > 0 && command.length <= SMALL_VALUE_BYTES && !disk.isAmple();
             this.isAttempt = routed instanceof LogCommand.Attempt;
             this.isPrepare = routed instanceof LogCommand.Prepare;
             this.heldSpan = routed instanceof LogCommand.HoldSpan hold ? hold.span() : null;
@@ -143,9 +149,27 @@ final class WritePath {
                     && replica.view().serves(key)
                     && clock.mayStampWrites()
                     && clock.stamp() >= notBefore
-                    && disk.admits(cost)
+                    && hasDiskRoom(replica)
                     && !lacksRoomToQueue(replica.heldKeys())
                     && tryLog(replica);
+        }
+
+        private boolean hasDiskRoom(Replica replica) {
+            if (mayCostLess) {
+                LogCommand decoded = LogCommand.decode(command);
+                WriteCost now = WriteCost.of(decoded, rewritten -> storedBytesMax(rewritten, replica));
+                cost = mayCostLess ? now : WriteCost.atMost(decoded);
+            }
+            return disk.admits(cost);
+        }
+
+        /** What the key can have grown to by this write's turn, if that is logged now. */
+        private int storedBytesMax(Key rewritten, Replica replica) {
+            int bytes = earlyReads.storedBytes(rewritten);
+            mayCostLess &= bytes <= SMALL_VALUE_BYTES;
+            return bytes < 0
+                    ? WriteCost.STORED_BYTES_MAX
+                    : (int) Math.min(WriteCost.STORED_BYTES_MAX, bytes + replica.unstoredBytes());
         }
 
         /** An increment of a key that adders hold becomes a hold itself. */
