@@ -7,7 +7,7 @@ the heap and the disk. [A long anchor](bugs/transactions-with-one-long-key-kill-
 | Who asks | With which sizes of stored values | Without room |
 |---|---|---|
 | A leader, for the heap (`HoldRoom`) | Looked up before the prepare is logged | `OVERLOADED`, which clients retry. A decision is charged but never refused, since it frees holds |
-| A leader, for the disk (`LogRoom.admits`) | 4 MiB each, until the entry is applied. Only other rewrites wait for that guess | The write waits |
+| A leader, for the disk (`LogRoom.admits`) | 4 MiB each, or a bound on a small cached one, until the entry is applied. Only other rewrites wait for that guess | The write waits |
 | Every replica, for the disk (`LogRoom.tryRewrite`) | The real ones | The range waits. The metadata group and garbage collection go on |
 
 No entry's effect depends on any of this, so replicas of different releases still agree.
@@ -27,7 +27,7 @@ These were reasoned about, not built.
 
 ## Limits
 
-- A replica that waits for room cannot give its data up or be copied over. It needs history to expire, or space to be freed.
-- RocksDB's own compactions are not admitted. A held value is charged four times to leave room for them, which is [too little on a small disk](bugs/pipelined-expires-fill-every-disk-for-good.md).
+- A replica that waits for room needs history to expire, space to be freed, or [another node](bugs/replica-that-waits-for-room-cannot-leave.md).
+- RocksDB's own compactions are not admitted, so [their room counts as used](bugs/held-values-fill-a-small-disk.md).
 - A value can grow between a prepare's lookup and its entry. The growth is charged once it is applied.
 - Leaders do not know of each other's unapplied prepares, so a node can hold a budget's worth for each.

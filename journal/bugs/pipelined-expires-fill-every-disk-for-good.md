@@ -22,11 +22,4 @@ worked off their logs and took writes after 86 s.
 
 **Test.** `CostlyWritesTest`, `DiskRoomTest`, and the simulator's `costs`, of whose first 30 seeds 13 fail on 0.7.0 for this reason.
 
-**Cost.** A node has about one rewrite in flight for each 16 MiB of free disk, or 64 MiB in a transaction across ranges. A range whose leader waits for room is not served.
-
-**Open.** Three connections that pipeline transactions across eight ranges, each with four `EXPIRE`s of 4 MB, can still fill a disk of 512 MiB for a moment, and its node exits.
-RocksDB's files take the space: they swing between 30 and 320 MiB. Each save of a range has all of its held values again, and old saves stay until RocksDB
-compacts, which copies the live ones once more. Neither waits for room. A test in `WriteCostTest`, which is expected to fail, shows the saves; none shows the compactions.
-After each of four exits, 81 to 151 MiB were free, and the node started again with nothing freed. One run on 1 GiB had no exit, but came within 37 MiB.
-
-Two changes were tried and dropped, since a node still exited: turning off RocksDB's preallocation, and also admitting a prepare only with eight times the held bytes spare.
+**Cost.** A node has about one rewrite of a large value in flight for each 16 MiB of free disk, or 80 MiB in a transaction across ranges. A range whose leader waits for room is not served.

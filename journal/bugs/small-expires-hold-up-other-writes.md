@@ -8,8 +8,10 @@
 
 **Fix.** Only rewrites wait for that sum. Other writes still wait for what has really been written, and each replica still waits for room before it applies a rewrite.
 
+That left the `EXPIRE`s themselves at a seventh of their rate on 0.7.0. So with under 16 GiB to spare, a leader charges a small cached value its real size, plus all that its range has in flight or holds.
+
 **A mixed cluster.** No entry's effect changes.
 
-**Test.** `CostlyWritesTest.thoseOfTinyValuesHoldUpNoOtherWrite`.
+**Test.** `CostlyWritesTest.thoseThatAreChargedTheMostHoldUpNoOtherWrite` and `thoseOfTinyValuesAreLoggedTogetherOnASmallDisk`.
 
-**Cost.** None is known. The `EXPIRE`s themselves are still limited: on those disks they ran at about a seventh of their rate on 0.7.0, in one run on shared cores.
+**Cost.** On such a disk each rewrite is decoded once more, and looks at the cache.

@@ -39,6 +39,9 @@ public final class RocksEngine implements Engine {
     private final RocksWrites writes;
     private final RocksView live;
 
+    /** The oldest snapshot at the last {@link #shrink}. What that keeps would only be copied again. */
+    private volatile long shrunkBeside = -1;
+
     private RocksEngine(RocksDB database, List<ColumnFamilyHandle> families, RocksTuning tuning) {
         handle = new RocksHandle(database, families, () -> freeOptions(tuning));
         writes = new RocksWrites(handle, writeOptions);
@@ -109,8 +112,9 @@ public final class RocksEngine implements Engine {
 
     @Override
     public void shrink(long roomBytes) {
-        long keptBytes = handle.call(this::rowBytes);
-        if (keptBytes <= Math.min(roomBytes, fileBytes()) / 2) {
+        long oldestSnapshot = property("rocksdb.oldest-snapshot-sequence");
+        if (oldestSnapshot != shrunkBeside && handle.call(this::rowBytes) <= Math.min(roomBytes, fileBytes()) / 2) {
+            shrunkBeside = oldestSnapshot;
             handle.run(database -> database.compactRange(handle.family(Table.SYSTEM), null, null, compactOptions));
         }
     }
