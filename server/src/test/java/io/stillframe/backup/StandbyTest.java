@@ -4,18 +4,23 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Kind;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Futures;
@@ -144,6 +149,31 @@ class StandbyTest extends ClusterFixture {
         awaitReached(next);
         assertThat(standby.status().warnings()).isEmpty();
         assertPromotesTo(next, false);
+    }
+
+    @Test
+    void itLeavesADamagedFullForTheIncrementalsThatRunPastIt() {
+        standby.call(new JobCalls.PauseJob(job.job()));
+        cluster.load(50, 7);
+        JobInfo damaged = cluster.completed(cluster.startFull());
+        loseAFileOf(damaged);
+        standby.call(new JobCalls.ResumeJob(job.job()));
+        pass(60);
+        cluster.load(70, 9);
+        long end = cluster.await(cluster.client::now);
+
+        History.backUpExactly(
+                archive,
+                new BackupSpec(
+                        "past", archive.list().getFirst().clusterId(), Kind.INCREMENTAL, full.asOf(), end, List.of()),
+                cluster.await(() -> cluster.client.scan(Span.ALL, end, KEYS, Direction.FORWARD)).rows().stream()
+                        .filter(row -> row.timestamp() > full.asOf())
+                        .toList());
+
+        assertThat(standby.completed(standby.call(new JobCalls.PromoteJob(job.job(), false)))
+                        .asOf())
+                .isEqualTo(end);
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
     }
 
     @Test

@@ -50,7 +50,9 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         boolean changesSuffice = changes != null && changes.asOf() >= least;
         boolean changesInDoubt = changes != null && incomplete.firstIn(changes).isPresent();
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
-        if (!changesSuffice || changesInDoubt || following.failures() > 1) {
+        // From then on the two take turns, since either may be the damaged one.
+        boolean fullsTurn = following.failures() > 1 && following.failures() % 2 == 0;
+        if (!changesSuffice || changesInDoubt || fullsTurn) {
             Chain chain = archive.follower().newestChain(source, !mayOpen);
             if (chain.asOf() >= least && chain.backups().getFirst().asOf() > plan.asOf()) {
                 requireWhole.accept(chain);
