@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +74,9 @@ final class Prover {
         List<Proof> proofs = new ArrayList<>();
         if (ofCluster != null) {
             if (!held.equals(ofCluster)
-                    && !countsExpiredKeys(ofCluster, held, own, onRead)
-                    && (earlier == null || !countsExpiredKeys(ofCluster, held, earlier, onRead))) {
+                    && Stream.of(own, earlier, chainFromBeforeRollbacks(backup))
+                            .filter(Objects::nonNull)
+                            .noneMatch(chain -> countsExpiredKeys(ofCluster, held, chain, onRead))) {
                 throw mismatch(backup, held, ofCluster, "the cluster had");
             }
             proofs.add(new Proof(backup.id(), held.hex(), held.keys(), Proof.Witness.CLUSTER));
@@ -107,6 +109,16 @@ final class Prover {
     private @Nullable Chain chainOf(Manifest backup) {
         BackupSummary own = summaryOf(backup);
         return opened(backup.startsChain() ? new Route(List.of(own), backup.asOf()) : timeline.chainTo(own));
+    }
+
+    private @Nullable Chain chainFromBeforeRollbacks(Manifest backup) {
+        BackupSummary own = summaryOf(backup);
+        return opened(timeline.only(other -> !other.startsChain()
+                        || Objects.requireNonNull(manifests.get(other.id()))
+                                .restoresAt(other.asOf())
+                                .findAny()
+                                .isEmpty())
+                .chainTo(own.clusterId(), own.encrypted(), own.asOf()));
     }
 
     private @Nullable Chain chainWithout(Manifest full) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,23 @@ class ExpiringKeysTest {
 
         assertThat(History.restore(archive, 30L)).isEmpty();
         assertThat(archive.verify(null, Runnable::run).problems()).hasSize(verifies ? 0 : 1);
+    }
+
+    @Test
+    void anEarlierReleasesFingerprintStillVerifiesBesideAFullThatLeavesTheExpiredKeysOut() {
+        Function<Long, List<RunningRestore>> rollback =
+                end -> List.of(new RunningRestore(new Window(25, end), Key.of("c"), true));
+        backUp(new BackupSpec("before", History.CLUSTER, Kind.FULL, 0, 22, List.of()), List.of(version("c", 21, 28)));
+        backUp(new BackupSpec("later", History.CLUSTER, Kind.INCREMENTAL, 22, 35, rollback.apply(35L)), List.of());
+        archive.recordFingerprint(
+                History.CLUSTER,
+                35,
+                new Fingerprint.Builder().add(version("c", 21, 28)).build());
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+
+        backUp(new BackupSpec("during", History.CLUSTER, Kind.FULL, 0, 30, rollback.apply(30L)), List.of());
+
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
     }
 
     @Test
