@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * What verifying has found damaged, as an empty file for each backup, so that a listing does not offer it. A restore goes
- * round it if it can. No deletion goes by these, since it reads for itself what it needs.
+ * round it if it can. Nothing is deleted in its favour.
  */
 record DamageNotes(Destination destination, Inventory inventory) {
     /** A listing reads such a manifest again, and so sees at once that it has been mended. */
@@ -55,10 +56,7 @@ record DamageNotes(Destination destination, Inventory inventory) {
         listed.backups().stream()
                 .map(BackupSummary::id)
                 .filter(noted::contains)
-                .forEach(id -> damaged.put(
-                        id,
-                        "`backup verify` has found the data of backup " + id + " damaged. Replace it from a copy and"
-                                + " verify it again, or remove it with `backup delete`"));
+                .forEach(id -> damaged.put(id, describe(id)));
         return new Contents(
                 listed.backups().stream()
                         .filter(backup -> !noted.contains(backup.id()))
@@ -66,6 +64,23 @@ record DamageNotes(Destination destination, Inventory inventory) {
                 damaged,
                 listed.unreadable(),
                 listed.damagedLog());
+    }
+
+    /** The note may be newer than the reading on which a deletion rests. */
+    void requireNoneAmongHeirs(Collection<BackupSummary> heirs) {
+        Set<String> noted = ids(OF_DATA);
+        heirs.stream()
+                .map(BackupSummary::id)
+                .filter(noted::contains)
+                .findFirst()
+                .ifPresent(id -> {
+                    throw ArchiveException.refused(ReadBack.refusal(id, describe(id)));
+                });
+    }
+
+    private static String describe(String id) {
+        return "`backup verify` has found the data of backup " + id + " damaged. Replace it from a copy and"
+                + " verify it again, or remove it with `backup delete`";
     }
 
     /** A chain to the same moment that has no noted data, if there is one. Damage may spare the keys that are wanted. */

@@ -87,6 +87,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
                     heirs.all().stream().filter(withFiles::add).toList();
             if (!unchecked.isEmpty()) {
                 unchecked.forEach(this::requireFilesOf);
+                new DamageNotes(destination, inventory).requireNoneAmongHeirs(unchecked);
                 continue;
             }
             bar(view.snapshot(), batch);

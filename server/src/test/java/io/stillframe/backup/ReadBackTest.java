@@ -1,13 +1,18 @@
 package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.Evidence;
 import io.stillframe.archive.History;
+import io.stillframe.archive.Retention;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +54,34 @@ class ReadBackTest extends ClusterFixture {
         pass(70);
         assertThat(isListed(older)).isFalse();
         assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void aReadingThatEndedDuringAPauseDoesNotCountAfterIt() {
+        startReading("100KiB");
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        pass(100);
+        flipABitInEachFileOfTheBase();
+
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(200);
+
+        assertThat(isListed(older)).isTrue();
+    }
+
+    @Test
+    void damageThatVerifyingHasNotedOutweighsAnEarlierReading() {
+        Evidence evidence = new Evidence(List.of(base.id()));
+        Retention retention = new Retention(archive.list().getFirst().clusterId(), base.asOf(), Set.of(), base.asOf());
+        flipABitInEachFileOfTheBase();
+        assertThat(archive.verify(null, Runnable::run).problems()).isNotEmpty();
+
+        assertThatThrownBy(() -> archive.deletions().prune(retention, evidence))
+                .hasMessageContaining("`backup verify`");
+
+        flipABitInEachFileOfTheBase();
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+        assertThat(archive.deletions().prune(retention, evidence)).containsExactly(older.id());
     }
 
     @Test
@@ -109,6 +142,12 @@ class ReadBackTest extends ClusterFixture {
         AtomicBoolean reading = new AtomicBoolean();
         destination.beforeEachCall((_, name) -> reading.compareAndSet(false, isDataOfBase(name)));
         simulator.await("the reading", Duration.ofMinutes(5), reading::get);
+    }
+
+    private void flipABitInEachFileOfTheBase() {
+        destination.files().entrySet().stream()
+                .filter(file -> isDataOfBase(file.getKey()))
+                .forEach(file -> file.getValue()[100] ^= 1);
     }
 
     private boolean isDataOfBase(String name) {

@@ -25,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -49,7 +48,11 @@ public final class ReadBacks implements AutoCloseable {
     /** A worker's answer takes seconds however small the backup, and rounds can be folded more often than that. */
     private static final int BACKUPS_AT_ONCE_WITH_WORKERS = 16;
 
-    record Progress(Key readUpTo) {}
+    /** How long readings count once no other follows them, as when the store refuses the deletion. */
+    private static final Duration SHELF_LIFE = Duration.ofDays(1);
+
+    /** @param at when the reading came that far */
+    record Progress(Key readUpTo, long at) {}
 
     private final Term term;
     private final Crew crew;
@@ -58,6 +61,7 @@ public final class ReadBacks implements AutoCloseable {
     private final SequencedSet<String> sound = new LinkedHashSet<>();
     private final Map<Spread, CompletableFuture<Void>> readings = new LinkedHashMap<>();
     private @Nullable String trouble;
+    private long lastReadAt;
     private boolean closed;
 
     public ReadBacks(Term term, Crew crew, long schedule, String purpose) {
@@ -74,10 +78,13 @@ public final class ReadBacks implements AutoCloseable {
     }
 
     public Evidence evidence() {
+        if (isStale(lastReadAt)) {
+            spend();
+        }
         return new Evidence(sound);
     }
 
-    /** The deletion is done. The next may be days away, and must not rest on these readings. */
+    /** The deletion is done, or is no longer due. The next may be days away, and must not rest on these readings. */
     public void spend() {
         sound.clear();
     }
@@ -96,7 +103,9 @@ public final class ReadBacks implements AutoCloseable {
         return readAll(location, wanted, troubles).thenApply(_ -> {
             trouble = troubles.isEmpty() ? null : troubles.getFirst();
             keepProgressOf(wanted.stream().filter(id -> !sound.contains(id)).toList());
-            return troubles.size() < wanted.size();
+            boolean more = troubles.size() < wanted.size();
+            lastReadAt = more ? term.time() : lastReadAt;
+            return more;
         });
     }
 
@@ -127,10 +136,10 @@ public final class ReadBacks implements AutoCloseable {
     }
 
     private CompletableFuture<Void> read(Location location, String id) {
-        Progress progress = Objects.requireNonNullElse(rows.get(prefix + id), new Progress(Key.EMPTY));
+        Key from = readUpTo(id);
         int nodes = term.leader().nodes().size();
         return term.archives()
-                .call(location, archive -> archive.deletions().readBack(id).spans(progress.readUpTo(), nodes))
+                .call(location, archive -> archive.deletions().readBack(id).spans(from, nodes))
                 .thenCompose(spans -> {
                     if (isOver()) {
                         return Futures.failed(ErrorCode.UNAVAILABLE, "the reading was stopped");
@@ -144,7 +153,7 @@ public final class ReadBacks implements AutoCloseable {
                 crew, spans.stream().map(span -> new Task.ReadBack(id, span)).toList(), JobRate.USUAL, (_, _) -> {});
         Runnable saveProgress = () -> {
             if (!isOver() && term.leader().isLeading() && spread.firstUnanswered() < spans.size()) {
-                save(id, new Progress(spans.get(spread.firstUnanswered()).start()));
+                save(id, spans.get(spread.firstUnanswered()).start());
             }
         };
         Loop.Timer saving = term.cluster().loop().repeat(SAVE_EVERY, saveProgress);
@@ -168,10 +177,22 @@ public final class ReadBacks implements AutoCloseable {
         spare.subList(0, Math.max(0, spare.size() - REMEMBERED_MAX)).forEach(sound::remove);
     }
 
-    private void save(String id, Progress progress) {
-        if (!progress.readUpTo().isEmpty() && !progress.equals(rows.get(prefix + id))) {
-            term.leader().changes().put(rows, prefix + id, progress).commit();
+    private void save(String id, Key reached) {
+        if (!reached.isEmpty() && !reached.equals(readUpTo(id))) {
+            term.leader()
+                    .changes()
+                    .put(rows, prefix + id, new Progress(reached, term.time()))
+                    .commit();
         }
+    }
+
+    private Key readUpTo(String id) {
+        Progress progress = rows.get(prefix + id);
+        return progress == null || isStale(progress.at()) ? Key.EMPTY : progress.readUpTo();
+    }
+
+    private boolean isStale(long readAt) {
+        return term.time() - readAt > SHELF_LIFE.toNanos();
     }
 
     private void keepProgressOf(List<String> ids) {

@@ -38,7 +38,6 @@ final class Pruning {
 
     /** What a pass found out about the collection. */
     private record Findings(
-            boolean pruned,
             @Nullable String collectionId,
             Collection<String> damaged,
             @Nullable String whyNothingIsFreed,
@@ -104,10 +103,9 @@ final class Pruning {
         term.archives()
                 .call(schedule.location(), archive -> {
                     DestinationCheck.requireCollection(archive, schedule.location());
-                    boolean pruned = false;
                     if (prunes) {
                         long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
-                        pruned = prune(
+                        prune(
                                 schedule,
                                 archive,
                                 new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved),
@@ -125,7 +123,6 @@ final class Pruning {
                             ? archive.contents()
                             : archive.coverage().recentContents(clusterId, now);
                     return new Findings(
-                            pruned,
                             archive.ownership().collectionId(),
                             contents.warnings(),
                             schedule.keepNanos() > 0 ? archive.deletions().whyDeletesFreeNothing() : null,
@@ -135,7 +132,7 @@ final class Pruning {
                     troubles.remove(schedule.id());
                     if (failure == null) {
                         note(schedule.id(), findings);
-                        if (findings.pruned() && evidence.wanted().isEmpty()) {
+                        if (evidence.wanted().isEmpty()) {
                             reading.spend();
                         }
                     } else {
@@ -143,7 +140,9 @@ final class Pruning {
                                 schedule.id(), NOT_DELETED + Trouble.of(failure).reason());
                     }
                 })
-                .thenCompose(_ -> reading.supply(schedule.location(), evidence))
+                // A pass that refused a damaged full may have asked for a newer one.
+                .handle((_, _) -> evidence)
+                .thenCompose(asked -> reading.supply(schedule.location(), asked))
                 .whenComplete((more, failure) -> {
                     running.remove(schedule.id());
                     // A new pass, since other jobs may need the old backups by now.
@@ -161,12 +160,11 @@ final class Pruning {
                 .reduce(schedule.lastSuccess(), Math::max);
     }
 
-    /** Runs on a worker, and says whether any backup went. A pass that fails may have deleted some. */
-    private boolean prune(Schedule schedule, Archive archive, Retention retention, Evidence evidence) {
+    /** Runs on a worker. A pass that fails may have deleted some. */
+    private void prune(Schedule schedule, Archive archive, Retention retention, Evidence evidence) {
         try {
             List<String> ids = archive.deletions().prune(retention, evidence);
             ids.stream().gather(Gatherers.windowFixed(IDS_PER_EVENT)).forEach(some -> audit(schedule, some, null));
-            return !ids.isEmpty();
         } catch (RuntimeException failure) {
             audit(schedule, List.of(), failure);
             throw failure;
