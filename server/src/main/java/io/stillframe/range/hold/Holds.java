@@ -70,9 +70,11 @@ public final class Holds {
         return !onSpans.isEmpty() && onSpans.stream().anyMatch(hold -> hold.keepsOut(key, writer));
     }
 
-    public boolean isAnyHeldBy(TryId id, Set<Key> keys) {
+    public boolean isAnyHeldBy(TryId id, Set<Key> keys, boolean countsStartsOfSpans) {
         OfTry own = undecided.get(id);
-        return own != null && own.holds.stream().anyMatch(hold -> keys.contains(hold.key));
+        return own != null
+                && own.holds.stream()
+                        .anyMatch(hold -> (hold.span == null || countsStartsOfSpans) && keys.contains(hold.key));
     }
 
     /** Whether a write may be evaluated on the stored versions, as if its keys were free. Only its sums may then be off. */

@@ -206,7 +206,8 @@ final class LoopParts implements Replica.Events {
         reads = new Reads(node, replicas, shared.store, clock, mending);
         ofOneRange = new Requests(
                 services, replicas, shared.store, reads, new EarlyReads(node, replicas, shared.store), shared.room);
-        requests = new Transactions(services, replicas, ofOneRange, shared.store, writer, config.courier());
+        requests = new Transactions(
+                services, replicas, ofOneRange, shared.store, writer, config.courier(), config::hasReached);
         leases = new HeldLeases(replicas, clock);
         repairs = new LocalRepairs(new Workshop(
                 node, replicas, shared.store, writer, shared.background, shared.damage, flusher, lifecycle, clock));

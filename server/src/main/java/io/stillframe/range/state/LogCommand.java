@@ -62,8 +62,17 @@ public sealed interface LogCommand {
         }
     }
 
-    /** Votes on one range's part of a transaction, and holds its keys unless a condition is false. */
-    record Prepare(TryId id, Key anchor, Write write) implements OfWrite, OfTransaction {
+    /**
+     * Votes on one range's part of a transaction, and holds its keys unless a condition is false.
+     *
+     * @param passesOwnSpans if not, it is refused where its own try holds a span that starts at one of its keys, as in 0.7.0
+     */
+    record Prepare(TryId id, Key anchor, Write write, boolean passesOwnSpans) implements OfWrite, OfTransaction {
+        /** As 0.7.0 logs it. */
+        public Prepare(TryId id, Key anchor, Write write) {
+            this(id, anchor, write, false);
+        }
+
         @Override
         public Key routingKey() {
             return write.routingKey();
@@ -71,7 +80,7 @@ public sealed interface LogCommand {
 
         @Override
         public Prepare with(Write other) {
-            return new Prepare(id, anchor, other);
+            return new Prepare(id, anchor, other, passesOwnSpans);
         }
     }
 

@@ -47,6 +47,9 @@ final class TaggedTransactions {
     /** In place of a hold's anchor, since 0.7.1: see {@link Anchors}. */
     private static final int SHARES_ANCHOR = 21;
 
+    /** Of a prepare, since 0.7.1. */
+    private static final int PASSES_OWN_SPANS = 25;
+
     private final List<TryId> ids = new ArrayList<>(1);
     private List<Span> parts = List.of();
     private Key anchor = Key.EMPTY;
@@ -64,6 +67,7 @@ final class TaggedTransactions {
     private long lifetimeAmount;
     private boolean committed;
     private boolean sharesAnchor;
+    private boolean passesOwnSpans;
     private Response.@Nullable Failure failure;
 
     private TaggedTransactions(FieldReader in) {
@@ -76,6 +80,7 @@ final class TaggedTransactions {
                 case NUMBER -> ids.add(new TryId(coordinator, in.varint()));
                 case ANCHOR -> anchor = in.key();
                 case SHARES_ANCHOR -> sharesAnchor = in.flag();
+                case PASSES_OWN_SPANS -> passesOwnSpans = in.flag();
                 case KEY -> key = in.key();
                 case TIMESTAMP -> timestamp = in.fixed();
                 case ATTEMPT -> attempt = TaggedAttempts.read(in.fields());
@@ -105,11 +110,12 @@ final class TaggedTransactions {
 
     static byte[] encode(LogCommand.OfTransaction command) {
         return switch (command) {
-            case LogCommand.Prepare(TryId id, Key anchor, Write write) ->
+            case LogCommand.Prepare(TryId id, Key anchor, Write write, boolean passesOwnSpans) ->
                 TaggedEntries.encode(TaggedEntries.PREPARE, out -> {
                     int start = writeTry(out, id).bytes(ANCHOR, anchor.bytes()).begin(ATTEMPT);
                     TaggedAttempts.writeWrite(out, write);
                     out.end(start);
+                    out.flag(PASSES_OWN_SPANS, passesOwnSpans);
                 });
             case LogCommand.HoldSpan(TryId id, Key anchor, Span span) ->
                 TaggedEntries.encode(
@@ -138,7 +144,7 @@ final class TaggedTransactions {
         TryId id = read.ids.getFirst();
         return switch (kind) {
             case TaggedEntries.PREPARE ->
-                new LogCommand.Prepare(id, read.anchor, read.attempt().write());
+                new LogCommand.Prepare(id, read.anchor, read.attempt().write(), read.passesOwnSpans);
             case TaggedEntries.DECIDE ->
                 new LogCommand.Decide(id, read.attempt(), read.parts, read.timestamp, read.failure, read.validBefore);
             case TaggedEntries.RESOLVE -> new LogCommand.Resolve(read.key, id, read.timestamp);

@@ -59,7 +59,7 @@ final class TransactionApplier {
     Response prepare(LogCommand.Prepare prepare, RunningHash effects, ReplyRoom replies) {
         Holds holds = state.openHolds();
         Map<Key, KeyUse> uses = KeyUse.allOf(prepare.write());
-        if (holds.isAnyHeldBy(prepare.id(), uses.keySet())) {
+        if (holds.isAnyHeldBy(prepare.id(), uses.keySet(), !prepare.passesOwnSpans())) {
             return PREPARED_TWICE;
         }
         if (!holds.admit(prepare.id(), uses)) {

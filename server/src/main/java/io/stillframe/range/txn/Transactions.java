@@ -1,6 +1,7 @@
 package io.stillframe.range.txn;
 
 import io.stillframe.environment.NodeMemory;
+import io.stillframe.environment.Release;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -17,6 +18,7 @@ import io.stillframe.range.serve.Requests;
 import io.stillframe.range.state.LogForm;
 import io.stillframe.storage.Store;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The way in for requests: it takes those that need other ranges, and passes the rest on. */
@@ -35,14 +37,15 @@ public final class Transactions {
             Requests requests,
             Store store,
             StoreWriter writer,
-            Courier courier) {
+            Courier courier,
+            IntPredicate hasReached) {
         this.node = services.node();
         this.replicas = replicas;
         this.requests = requests;
         ClusterClock clock = services.shared().clock();
         HoldRoom room = new HoldRoom(node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS));
         coordinator = new Coordinator(courier, replicas, requests, clock, node, room);
-        participant = new Participant(requests, store, room);
+        participant = new Participant(requests, store, room, () -> hasReached.test(Release.V0_7_1));
         inquiries = new Inquiries(replicas, requests, writer, clock, coordinator::isLive);
         recovery = new Recovery(node, writer, coordinator, room);
     }
