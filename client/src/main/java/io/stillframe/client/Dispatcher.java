@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.KeyLines;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
@@ -41,6 +42,11 @@ final class Dispatcher {
     final Successors successors = new Successors(this);
     final Session session;
     final TransactionBacklog transactionBacklog;
+    final KeyLines lines = new KeyLines();
+
+    /** What waits in those lines leaves room for other keys' requests. */
+    final MemoryBudget inLines;
+
     final Duration timeout;
     final MemoryBudget gathered;
     final Rereads rereads;
@@ -95,6 +101,7 @@ final class Dispatcher {
         transactionBacklog = new TransactionBacklog(loop, timeout);
         rereads = new Rereads(loop, NodeWindow.patienceNanos(timeout));
         budget = new MemoryBudget("outstanding", options.outstandingBytesMax());
+        inLines = new MemoryBudget("waiting for keys", Math.ceilDiv(options.outstandingBytesMax(), 2));
     }
 
     /** Any thread may call this. */
@@ -148,6 +155,10 @@ final class Dispatcher {
             closeIfDrained();
         });
         return ended;
+    }
+
+    int unfinished() {
+        return oldestFirst.size();
     }
 
     boolean isClosed() {
@@ -235,6 +246,7 @@ final class Dispatcher {
         }
         operation.serial = ++lastSerial;
         operation.startNanos = loop.nanoTime();
+        operation.readyNanos = operation.startNanos;
         operation.trustedNanos = operation.startNanos;
         oldestFirst.put(operation.serial, operation);
         operation.onStarted();
@@ -247,6 +259,9 @@ final class Dispatcher {
         try {
             for (Operation<?> next = nextAwake(); next != null; next = nextAwake()) {
                 dispatch(next);
+                if (!next.isInFlight() && next.queuedIn == null) {
+                    next.endTurn();
+                }
             }
         } finally {
             dispatching = false;
@@ -314,6 +329,9 @@ final class Dispatcher {
     }
 
     private void sendOrQueue(Operation<?> operation, CachedRange range, RpcConnection connection) {
+        if (!operation.takeTurn(range)) {
+            return;
+        }
         NodeWindow window = windowFor(operation, range.leader);
         operation.route = range;
         if (window.admits(operation)) {
@@ -358,9 +376,13 @@ final class Dispatcher {
                 giveUp(operation, why);
             } else if (!shed(operation, nowNanos) && operation.isOverdue(nowNanos)) {
                 operation.trustedNanos = nowNanos;
+                // It may be waiting for a range that is down, which the next in line need not.
+                operation.endTurn();
                 checkLeader(operation);
             } else if (operation.queuedIn != null) {
                 checkForSplit(operation, operation.queuedIn, nowNanos);
+            } else if (operation.isInFlight() && isSplitCheckDue(nowNanos) && operation.mayCrossAnUnknownSplit()) {
+                refreshRoute(operation, nowNanos);
             }
         }
         dispatchWoken();
@@ -390,10 +412,18 @@ final class Dispatcher {
     private void checkForSplit(Operation<?> operation, NodeWindow window, long nowNanos) {
         if (operation.route == null || operation.route.replaced) {
             wake(operation);
-        } else if (nowNanos - splitCheckDueNanos >= 0 && window.waitsForItsOwnRange(operation)) {
-            splitCheckDueNanos = nowNanos + SPLIT_CHECK_PAUSE_NANOS;
-            locator.refresh(operation.key);
+        } else if (isSplitCheckDue(nowNanos) && window.waitsForItsOwnRange(operation)) {
+            refreshRoute(operation, nowNanos);
         }
+    }
+
+    private boolean isSplitCheckDue(long nowNanos) {
+        return nowNanos - splitCheckDueNanos >= 0;
+    }
+
+    private void refreshRoute(Operation<?> operation, long nowNanos) {
+        splitCheckDueNanos = nowNanos + SPLIT_CHECK_PAUSE_NANOS;
+        locator.refresh(operation.key);
     }
 
     private void checkLeader(Operation<?> operation) {

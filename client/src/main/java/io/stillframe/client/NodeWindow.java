@@ -67,8 +67,11 @@ final class NodeWindow {
     private long shedNanos;
     private long newWorkNanos;
 
-    /** When an operation last got through without waiting, or the node came back from a stall or from idleness. */
+    /** When an operation last got through without waiting, or the node came back from a stall or from idleness, or was catching up. */
     private long keptUpNanos;
+
+    /** The fewest operations that the client has had unfinished since the node last came back from a stall. */
+    private int leastSinceStall;
 
     NodeWindow(Dispatcher dispatcher, int node) {
         this.dispatcher = dispatcher;
@@ -139,7 +142,7 @@ final class NodeWindow {
 
     void onSent(Operation<?> operation) {
         if (queuedBySerial.isEmpty()) {
-            long sinceNanos = inFlight == 0 ? loop.nanoTime() : operation.startNanos;
+            long sinceNanos = inFlight == 0 ? loop.nanoTime() : operation.readyNanos;
             keptUpNanos += Math.max(0, sinceNanos - keptUpNanos);
         }
         inFlight += weightOf(operation);
@@ -153,7 +156,10 @@ final class NodeWindow {
 
     void onServed(Operation<?> operation) {
         long nowNanos = loop.nanoTime();
-        if (nowNanos - answeredNanos >= stallNanos) {
+        // What a stall has left is no overload while it shrinks, unless it does so by refusals.
+        boolean catchingUp = dispatcher.unfinished() < leastSinceStall && nowNanos - shedNanos >= QUIET_NANOS;
+        if (catchingUp || nowNanos - answeredNanos >= stallNanos) {
+            leastSinceStall = dispatcher.unfinished();
             keptUpNanos = nowNanos;
         }
         answeredNanos = nowNanos;
@@ -195,6 +201,8 @@ final class NodeWindow {
         boolean refusing = nowNanos - refusedNanos < PERIOD_NANOS || nowNanos - turnedAwayNanos < PERIOD_NANOS;
         // Only new work pushes old work out, so a large batch is left to finish.
         boolean behind = nowNanos - keptUpNanos >= limitNanos
+                && !operation.awaitsKeys()
+                && nowNanos - operation.readyNanos >= limitNanos
                 && nowNanos - newWorkNanos < SHORT_WAIT_NANOS
                 && nowNanos - answeredNanos < stallNanos;
         if (refusing || behind) {

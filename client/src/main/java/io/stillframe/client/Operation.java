@@ -40,6 +40,9 @@ abstract class Operation<T> implements RpcConnection.Listener {
     long serial;
     long startNanos;
 
+    /** When it began, or last ended a wait for other writes of its keys. Only a wait since then tells of its node. */
+    long readyNanos;
+
     /** The route by which it was last queued or sent. */
     @Nullable
     CachedRange route;
@@ -97,6 +100,24 @@ abstract class Operation<T> implements RpcConnection.Listener {
     boolean awaitsItsTurn() {
         return false;
     }
+
+    /** Whether it waits for other transactions, in their order or in {@link Dispatcher#lines}. */
+    boolean awaitsKeys() {
+        return false;
+    }
+
+    /** Whether it may go on to the leader of that range. If not, it has ended or will be woken. */
+    boolean takeTurn(CachedRange range) {
+        return true;
+    }
+
+    /** Whether it seems to lie in one range, but would be a transaction across ranges if that has split. */
+    boolean mayCrossAnUnknownSplit() {
+        return false;
+    }
+
+    /** Lets the next in {@link Dispatcher#lines} go, if it has a turn there. */
+    void endTurn() {}
 
     /** Whether it can be sent there now. If not, it has seen to it that it is woken. */
     boolean prepareFor(RpcConnection connection) {

@@ -17,11 +17,11 @@ final class TransactionBacklog {
     private static final long PERIOD_NANOS_MIN = Duration.ofMillis(500).toNanos();
     private static final int PERIODS = 3;
 
-    /** A backlog may take a quarter of the timeout, which leaves time for a failover or a worse pace. */
-    private static final int BACKLOGS_PER_TIMEOUT = 4;
+    /** A write needs this share of its timeout once it is sent, which leaves time for a failover. It may wait for the rest. */
+    private static final int RESERVE_ONE_IN = 4;
 
     private final Loop loop;
-    private final long timeoutNanos;
+    private final long waitNanosMax;
     private final long patienceNanos;
 
     /** For each of the last periods since the client kept up. */
@@ -34,7 +34,7 @@ final class TransactionBacklog {
 
     TransactionBacklog(Loop loop, Duration timeout) {
         this.loop = loop;
-        timeoutNanos = timeout.toNanos();
+        waitNanosMax = timeout.toNanos() - timeout.toNanos() / RESERVE_ONE_IN;
         patienceNanos = NodeWindow.patienceNanos(timeout);
     }
 
@@ -70,15 +70,18 @@ final class TransactionBacklog {
      * the overload could still have been a failover, gets a late one. It would be sent with no time left for its answer.
      */
     boolean sheds(long waitedNanos) {
-        boolean early = waitedNanos >= patienceNanos && waitedNanos <= NodeWindow.lastRefusalNanos(patienceNanos);
-        return (early || waitedNanos >= timeoutNanos / 2) && isOverloaded();
-    }
-
-    /** Only new work pushes old work out, so a large batch is left to finish. */
-    private boolean isOverloaded() {
-        return nanosPerAnswer.size() == PERIODS
-                && loop.nanoTime() - newWorkNanos < NodeWindow.SHORT_WAIT_NANOS
-                && unfinished * Collections.min(nanosPerAnswer) > timeoutNanos / BACKLOGS_PER_TIMEOUT;
+        if (nanosPerAnswer.size() < PERIODS) {
+            return false;
+        }
+        // Only newer work pushes old work out, so a large batch is left to finish.
+        long quietNanos = loop.nanoTime() - newWorkNanos;
+        if (waitedNanos >= waitNanosMax) {
+            return quietNanos < waitedNanos - patienceNanos;
+        }
+        return waitedNanos >= patienceNanos
+                && waitedNanos <= NodeWindow.lastRefusalNanos(patienceNanos)
+                && quietNanos < NodeWindow.SHORT_WAIT_NANOS
+                && unfinished * Collections.min(nanosPerAnswer) > waitNanosMax;
     }
 
     private void onKeptUp() {

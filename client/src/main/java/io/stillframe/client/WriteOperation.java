@@ -2,10 +2,13 @@ package io.stillframe.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.KeyLines;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.RpcConnection;
@@ -54,6 +57,12 @@ final class WriteOperation<T> extends Operation<T> {
     private boolean blocked;
     private boolean inBacklog;
     private @Nullable List<WriteOperation<?>> blocking;
+
+    private KeyLines.@Nullable Place placeInLines;
+    private boolean waitsInLines;
+
+    /** Its anchor's range when it took that place. */
+    private @Nullable Span linedUpIn;
 
     /** It gets these with its first attempt. */
     private Session.@Nullable Lane lane;
@@ -164,6 +173,68 @@ final class WriteOperation<T> extends Operation<T> {
     @Override
     boolean awaitsItsTurn() {
         return blocked && !isFinished();
+    }
+
+    @Override
+    boolean awaitsKeys() {
+        return blocked || waitsInLines;
+    }
+
+    /** A write that may have been applied does not wait, since it must learn its outcome in time. */
+    @Override
+    boolean takeTurn(CachedRange range) {
+        if (!crossesGroups || isUnsettled()) {
+            return true;
+        }
+        if (placeInLines != null && range.span.equals(linedUpIn)) {
+            return placeInLines.hasTurn();
+        }
+        leaveLines();
+        linedUpIn = range.span;
+        placeInLines = dispatcher.lines.join(serial, KeyLines.heldAlone(write, range.span), this::onKeysFree);
+        if (placeInLines.hasTurn()) {
+            return true;
+        }
+        problem = "another transaction held some of its keys";
+        waitsInLines = dispatcher.inLines.tryTake(bytes);
+        if (!waitsInLines) {
+            fail(ErrorCode.OVERLOADED, "too many transactions are waiting for keys; wait for some answers");
+        }
+        return false;
+    }
+
+    @Override
+    boolean mayCrossAnUnknownSplit() {
+        return crossesGroups && route != null && write.liesIn(route.span);
+    }
+
+    @Override
+    void endTurn() {
+        if (!waitsInLines) {
+            leaveLines();
+        }
+    }
+
+    private void leaveLines() {
+        KeyLines.Place left = placeInLines;
+        placeInLines = null;
+        endWaitInLines();
+        if (left != null) {
+            left.leave();
+        }
+    }
+
+    private void endWaitInLines() {
+        if (waitsInLines) {
+            waitsInLines = false;
+            dispatcher.inLines.release(bytes);
+        }
+    }
+
+    private void onKeysFree() {
+        endWaitInLines();
+        readyNanos = dispatcher.loop.nanoTime();
+        wake();
     }
 
     private boolean isBlocked() {
@@ -305,6 +376,7 @@ final class WriteOperation<T> extends Operation<T> {
             session.finish(lane, sequence);
         }
         places.forEach(session::leave);
+        leaveLines();
         wakeFollowers();
         if (crossesGroups && ordered) {
             session.transactions.remove(this);
@@ -315,7 +387,7 @@ final class WriteOperation<T> extends Operation<T> {
         if (blocking != null) {
             for (WriteOperation<?> later : blocking) {
                 later.blocked = false;
-                later.wake();
+                later.onKeysFree();
             }
         }
     }

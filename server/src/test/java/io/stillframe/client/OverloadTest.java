@@ -2,7 +2,6 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -148,9 +147,7 @@ class OverloadTest extends ModelTestBase {
 
         assertThat(refused).as("refusals once ten seconds have passed").isEqualTo(refusedSoonAfter);
         assertThat(unfinished()).isLessThan(50);
-        KnownIssue.expectedToFail(
-                "refusals after the outage",
-                () -> assertThat(refused).as("refusals after the outage").isZero());
+        assertThat(refused).as("refusals after the outage").isZero();
     }
 
     @Test
@@ -277,6 +274,16 @@ class OverloadTest extends ModelTestBase {
         offerTransactionsAndPutsOfOneKey(6);
         answerAfter(Duration.ofMillis(10));
         offerTransactionsAndPutsOfOneKey(10);
+
+        assertThat(served).isEqualTo(started);
+    }
+
+    @Test
+    void transactionsThatFallBehindButCanEndInTimeAreNotRefused() {
+        answerAfter(Duration.ofMillis(33));
+        offerTransactionsAndPutsOfOneKey(20);
+        answerAfter(Duration.ofMillis(10));
+        offerTransactionsAndPutsOfOneKey(15);
 
         assertThat(served).isEqualTo(started);
     }

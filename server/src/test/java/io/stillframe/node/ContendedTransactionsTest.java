@@ -3,9 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.client.AsyncClient;
-import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -19,9 +17,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions across ranges wait for held keys, and then commit. */
 class ContendedTransactionsTest {
@@ -36,8 +37,7 @@ class ContendedTransactionsTest {
 
         Throwable failure = scanAndWrite(scanned, scanned.start(), starts.getLast());
 
-        KnownIssue.expectedToFail(
-                "another transaction held", () -> assertThat(failure).isNull());
+        assertThat(failure).isNull();
     }
 
     /** Slow links stand in for thousands of ranges. */
@@ -54,28 +54,36 @@ class ContendedTransactionsTest {
                 .toList();
         Throwable failure = catchThrowable(() -> writes.forEach(cluster::result));
 
-        KnownIssue.expectedToFail(
-                "another transaction held", () -> assertThat(failure).isNull());
+        assertThat(failure).isNull();
     }
 
-    /** They share a client inside the node, as a gateway's connections do. */
-    @Test
-    void manyConnectionsThatEachSendOneTransactionAtATimeAreNotRefused() {
+    /** With one client they are a gateway's connections. Otherwise only their coordinators can have them take turns. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 450})
+    void manyCallersThatEachSendOneTransactionAtATimeGetNoErrorAndDelayNoOtherKey(int clientCount) {
         List<Key> keys = cluster.fill(6).stream().map(Key::of).toList();
         cluster.set("placement.balance", "off");
         keys.forEach(key -> cluster.call(new Admin.MoveLease(key, key.equals(keys.getLast()) ? 3 : 2)));
-        cluster.nodes.forEach(node -> cluster.moveAway(node, Duration.ofMillis(5)));
+        cluster.nodes.forEach(node -> cluster.moveAway(node, Duration.ofMillis(clientCount == 1 ? 5 : 2)));
         TestNode node = cluster.nodes.getFirst();
-        AsyncClient gateway =
-                new AsyncClient(node.process, node.process.newLoop("redis"), ClientOptions.of(node.address), node.node);
+        List<AsyncClient> clients = IntStream.range(0, clientCount)
+                .mapToObj(_ -> ContentionScenario.gateway(node))
+                .toList();
         List<CompletableFuture<Response.Written>> writes = new ArrayList<>();
+        List<CompletableFuture<Response.Written>> others = new ArrayList<>();
 
         for (int round = 0; round < 100; round++) {
             for (long busy = writes.stream().filter(write -> !write.isDone()).count(); busy < 900; busy++) {
                 int first = writes.size() % 5;
-                writes.add(gateway.writeFor(() -> 0, putting(keys.subList(first, first + 2))));
+                Key second = clientCount == 1 ? keys.get(first + 1) : keys.getLast();
+                writes.add(clients.get(writes.size() % clientCount).write(putting(List.of(keys.get(first), second))));
             }
+            List<Key> own = List.of(Key.of(keys.getFirst() + "/" + round), Key.of(keys.getLast() + "/" + round));
+            others.add(clients.getFirst().write(putting(own)));
             cluster.runFor(Duration.ofMillis(100));
+            assertThat(others.subList(0, Math.max(0, round - 10)))
+                    .as("writes of other keys, a second later")
+                    .allMatch(other -> other.state() == Future.State.SUCCESS);
         }
 
         List<ErrorCode> refusals = writes.stream()
@@ -83,7 +91,7 @@ class ContendedTransactionsTest {
                 .map(write -> Futures.codeOf(write.exceptionNow()))
                 .distinct()
                 .toList();
-        KnownIssue.expectedToFail("OVERLOADED", () -> assertThat(refusals).isEmpty());
+        assertThat(refusals).isEmpty();
     }
 
     /** Sends what the client's {@code run} would, and returns its failure. */

@@ -231,6 +231,22 @@ class TransactionTest {
     }
 
     @Test
+    void aDecisionIsForgottenThoughAMergeHasLeftItNoParts() {
+        cluster.delayRequests(request -> request instanceof Request.Prepare);
+        Write write = new Write(List.of(), List.of(Step.delete(A), Step.delete(M)), false).withAnchor(A);
+        List<CompletableFuture<Response>> inLine = Stream.generate(() -> cluster.send(cluster.node(1), attempt(write)))
+                .limit(3)
+                .toList();
+        cluster.run(100);
+
+        cluster.change("a", new RangeChange.Merge(M));
+        cluster.delayRequests(_ -> false);
+
+        assertThat(cluster.await(inLine.getLast())).isInstanceOf(Response.Written.class);
+        awaitNothingUnfinished();
+    }
+
+    @Test
     void aMergeKeepsTheRightHalfsHold() {
         cluster.change("a", cluster.splitAt("a"));
         untoldTransfer(30);
@@ -368,7 +384,7 @@ class TransactionTest {
         List<Key> keys = IntStream.range(0, 20).mapToObj(i -> Key.of("a" + i)).toList();
         keys.forEach(key -> cluster.put(key.toString(), value));
         cluster.node(1).store.flush();
-        cluster.delayRequests(request -> request.routingKey().equals(X));
+        cluster.delayRequests(request -> X.isBefore(request.routingKey()));
 
         for (Key key : keys) {
             Step step = switch (kind) {
@@ -378,7 +394,8 @@ class TransactionTest {
             };
             cluster.send(
                     cluster.node(2),
-                    attempt(new Write(List.of(), List.of(step, Step.delete(M), Step.delete(X)), false).withAnchor(M)));
+                    attempt(new Write(List.of(), List.of(step, Step.delete(M), Step.delete(Key.of("x" + key))), false)
+                            .withAnchor(M)));
         }
         cluster.run(300);
 
@@ -461,10 +478,10 @@ class TransactionTest {
     void preparesOfManySmallKeysAreChargedForTheirHolds() {
         MemoryBudget budget = cluster.node(1).process.memory().budget(NodeMemory.Share.TRANSACTIONS);
         budget.setLimitBytes(200_000);
-        cluster.delayRequests(request -> request.routingKey().equals(X));
+        cluster.delayRequests(request -> X.isBefore(request.routingKey()));
 
         for (int number = 0; number < 20; number++) {
-            List<Step> steps = new ArrayList<>(List.of(Step.delete(M), Step.delete(X)));
+            List<Step> steps = new ArrayList<>(List.of(Step.delete(M), Step.delete(Key.of("x" + number))));
             for (int key = 0; key < 100; key++) {
                 steps.add(Step.delete(Key.of("a" + number + "/" + key)));
             }

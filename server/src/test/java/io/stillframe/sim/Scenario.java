@@ -4,6 +4,7 @@ import io.stillframe.archive.DeletionScenario;
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.node.AddressScenario;
 import io.stillframe.node.CommandScenario;
+import io.stillframe.node.ContentionScenario;
 import io.stillframe.node.CostScenario;
 import io.stillframe.node.CrowdedScenario;
 import io.stillframe.node.OutageScenario;
@@ -60,6 +61,8 @@ public enum Scenario {
     CROWDED,
     /** Whole nodes with small disks, under small requests that cost much. */
     COSTS,
+    /** Whole nodes under many transactions on the same few keys. */
+    CONTENTION,
     /** Whole nodes that all lose power, but for one that stays off or is beyond a partition. */
     OUTAGE,
     /** Whole nodes that lose power again and again, while clients only ask for the time. */
@@ -115,6 +118,7 @@ public enum Scenario {
             case COMMANDS -> new CommandScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
             case COSTS -> new CostScenario(simulator).run();
+            case CONTENTION -> new ContentionScenario(simulator).run();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();
             case REDIS -> new ClusterScenario(simulator, false, Extra.REDIS).run();

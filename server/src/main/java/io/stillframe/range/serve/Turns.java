@@ -30,9 +30,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes that wait at their leader for keys that transactions hold. Each stands in line only for the keys that it has
  * found taken, so it blocks no others. Later writes of those keys queue behind it, so no stream of them can starve it. All
- * lines are in one order of arrival, so they form no cycle. No right answer rests on this, and each range loop has its own.
+ * lines are in one order, so they form no cycle. No right answer rests on this, and each range loop has its own.
+ *
+ * <p>That is the order of arrival, except that decisions go first. A decision holds keys elsewhere while it waits, and
+ * leaves these free for the next in line. At the back, each line's wait would multiply that of the lines before it.
  */
 final class Turns {
+    private static final long HEAD_START = 1L << 62;
+
     private final Loop loop;
     private final ReplicaTable replicas;
     private final BiConsumer<Proposal, Consumer<Response>> propose;
@@ -61,7 +66,7 @@ final class Turns {
     }
 
     private final class Turn implements Waiter {
-        private final long ticket = ++lastTicket;
+        private final long ticket;
         private final Proposal proposal;
         private final Consumer<Response> reply;
         private final Map<Key, KeyUse> uses;
@@ -77,6 +82,9 @@ final class Turns {
         private @Nullable Key blocker;
 
         Turn(Proposal proposal, Consumer<Response> reply) {
+            // One with watches keeps its place while they are looked up, so a stream of those could starve the line.
+            boolean goesFirst = proposal.command() instanceof LogCommand.Decide && !Watches.areIn(proposal.write());
+            this.ticket = ++lastTicket - (goesFirst ? HEAD_START : 0);
             this.proposal = proposal;
             this.reply = reply;
             this.uses = KeyUse.allOf(proposal.write());

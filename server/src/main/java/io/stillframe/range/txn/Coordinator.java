@@ -1,6 +1,7 @@
 package io.stillframe.range.txn;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.KeyLines;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.TryId;
@@ -36,6 +37,7 @@ final class Coordinator {
     final Requests requests;
     final ClusterClock clock;
     final HoldRoom room;
+    final KeyLines lines = new KeyLines();
     private final LocalNode node;
     private final Courier courier;
     private final Set<Transaction> unanswered = new LinkedHashSet<>();
@@ -47,6 +49,7 @@ final class Coordinator {
     private @Nullable RandomGenerator random;
     private @Nullable CommitStamps stamps;
     private long lastNumber;
+    private long lastSerial;
     private boolean sweeping;
 
     Coordinator(
@@ -71,7 +74,7 @@ final class Coordinator {
         loop.execute(() -> {
             unanswered.add(transaction);
             sweepSoon();
-            transaction.tryAgain();
+            transaction.begin(++lastSerial);
         });
     }
 
@@ -107,7 +110,7 @@ final class Coordinator {
     /** Passes on a decision that another leader, or another run of this node, has left. */
     void adopt(Decision decision) {
         if (live.add(decision.id())) {
-            decision.parts().forEach(new Resolution(this, decision)::tell);
+            decision.parts().forEach(Resolution.begin(this, decision)::tell);
         }
     }
 

@@ -18,10 +18,18 @@ final class Resolution {
     private int untold;
     private boolean givenUp;
 
-    Resolution(Coordinator coordinator, Decision decision) {
+    private Resolution(Coordinator coordinator, Decision decision) {
         this.coordinator = coordinator;
         this.decision = decision;
         this.untold = decision.parts().size();
+    }
+
+    /** A decision has no parts if a merge brought all of its keys into the anchor's range. It is forgotten at once. */
+    static Resolution begin(Coordinator coordinator, Decision decision) {
+        if (decision.parts().isEmpty()) {
+            coordinator.forget(decision);
+        }
+        return new Resolution(coordinator, decision);
     }
 
     /** Call it once for each part. The listener gets the first answer, whatever that is. */

@@ -2,6 +2,7 @@ package io.stillframe.range.txn;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.KeyLines;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.replica.Replica;
@@ -14,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's attempt at a write across ranges, through all its tries. The first try prepares its parts side by side. After
  * a conflict, the next ones take their parts in key order, and so can wait their turn. One that holds spans cannot, and pauses at random.
+ * The others first take turns here, so that their prepares do not fill the way to a busy key's node.
  */
 final class Transaction {
     private static final Duration PAUSE = Duration.ofMillis(10);
     private static final int DOUBLINGS_MAX = 6;
+    private static final String KEYS_HELD = "another transaction held some of its keys";
 
     final Request.Attempt attempt;
     final Key anchor;
@@ -25,7 +28,9 @@ final class Transaction {
     private final Coordinator coordinator;
     private final Consumer<Response> reply;
     private @Nullable Try current;
-    private boolean inKeyOrder;
+    private KeyLines.@Nullable Place place;
+    private long serial;
+    private Stride stride = Stride.SIDE_BY_SIDE;
     private int conflicts;
     private boolean answered;
     private String problem = "it came too late";
@@ -38,7 +43,12 @@ final class Transaction {
         this.reply = reply;
     }
 
-    void tryAgain() {
+    void begin(long serial) {
+        this.serial = serial;
+        tryAgain();
+    }
+
+    private void tryAgain() {
         current = null;
         giveUpIfExpired();
         if (answered) {
@@ -51,15 +61,34 @@ final class Transaction {
         } else if (attempt.firstSentAt() < Heirs.repairedAt(view.shape(), anchor)) {
             // Its receipt may have been lost, while its other parts stand.
             answer(new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "its range has been repaired since"));
-        } else {
-            current = new Try(coordinator, this, decider, view, inKeyOrder);
+        } else if (hasScans() || takeTurn(view)) {
+            current = new Try(coordinator, this, decider, view, stride);
             current.begin();
+        } else {
+            problem = KEYS_HELD;
         }
     }
 
-    void onConflict() {
-        inKeyOrder = true;
-        problem = "another transaction held some of its keys";
+    private boolean takeTurn(ReplicaView view) {
+        if (place == null) {
+            place = coordinator.lines.join(
+                    serial,
+                    KeyLines.heldAlone(attempt.write(), view.served()),
+                    () -> coordinator.loop.execute(this::tryAgain));
+        }
+        return place.hasTurn();
+    }
+
+    private void leaveLines() {
+        if (place != null) {
+            place.leave();
+            place = null;
+        }
+    }
+
+    void onConflict(Stride next) {
+        stride = next;
+        problem = KEYS_HELD;
         if (hasScans()) {
             current = null;
             conflicts = Math.min(conflicts + 1, DOUBLINGS_MAX);
@@ -77,6 +106,7 @@ final class Transaction {
     /** It prepares nothing more until that range answers, so that it keeps no other keys from anyone meanwhile. */
     void onUnreachable(Key key) {
         current = null;
+        leaveLines();
         problem = unanswered(key);
         giveUpIfExpired();
         if (!answered) {
@@ -102,7 +132,7 @@ final class Transaction {
             if (awaited == null) {
                 return;
             }
-            problem = inKeyOrder ? problem : unanswered(awaited);
+            problem = stride.inKeyOrder() ? problem : unanswered(awaited);
         }
         answer(new Response.Failure(ErrorCode.OUT_OF_TIME, problem));
     }
@@ -115,6 +145,7 @@ final class Transaction {
     void answer(Response response) {
         if (!answered) {
             answered = true;
+            leaveLines();
             coordinator.onAnswered(this);
             reply.accept(response);
         }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One round of prepares, and the decision that follows if they all succeed. */
 final class Try implements Proposal.Stamper {
-    private static final int PREPARES_IN_FLIGHT_MAX = 32;
+    /** A try that has come far in key order has much to lose, and often meets only holds whose outcomes are on their way. */
+    private static final int SHORT_WAITS_MAX = 16;
 
     /** Beyond this the anchor's part votes too, so that the size of the whole reply is known before the decision. */
     private static final int UNCOUNTED_REPLY_BYTES_MAX = 64 << 10;
@@ -46,7 +47,7 @@ final class Try implements Proposal.Stamper {
     private final CommitStamps stamps;
     private final Replica decider;
     private final ReplicaView began;
-    private final boolean inKeyOrder;
+    private final Stride stride;
     private final Deque<Part> unsent = new ArrayDeque<>(2);
     private final List<Part> awaited = new ArrayList<>(2);
     private final List<Part> prepared = new ArrayList<>(2);
@@ -69,18 +70,18 @@ final class Try implements Proposal.Stamper {
     /** The range loop sets it, before the decision's outcome comes from there. */
     private long stamp;
 
-    Try(Coordinator coordinator, Transaction transaction, Replica decider, ReplicaView began, boolean inKeyOrder) {
+    Try(Coordinator coordinator, Transaction transaction, Replica decider, ReplicaView began, Stride stride) {
         this.coordinator = coordinator;
         this.transaction = transaction;
         this.id = coordinator.beginTry();
         this.stamps = coordinator.stamps();
         this.decider = decider;
         this.began = began;
-        this.inKeyOrder = inKeyOrder;
+        this.stride = stride;
         this.results = new Results(coordinator, transaction);
         List<Part> parts = transaction.whole.cut(this::rangeOf);
         for (Part part : parts) {
-            if (began.served().contains(part.firstKey()) && (!inKeyOrder || part == parts.getLast())) {
+            if (began.served().contains(part.firstKey()) && (!stride.inKeyOrder() || part == parts.getLast())) {
                 own = part;
             } else {
                 unsent.add(part);
@@ -125,18 +126,29 @@ final class Try implements Proposal.Stamper {
     }
 
     private void prepare() {
-        while (!unsent.isEmpty() && awaited.size() < (inKeyOrder ? 1 : PREPARES_IN_FLIGHT_MAX)) {
+        int inFlightMax = stride.inFlightMax(prepared.size());
+        while (!unsent.isEmpty() && awaited.size() < inFlightMax) {
             Part part = unsent.remove();
-            boolean patient =
-                    spanCheck == null && (inKeyOrder || (unsent.isEmpty() && awaited.isEmpty() && prepared.isEmpty()));
+            boolean patient = spanCheck == null
+                    && (inFlightMax == 1 || (unsent.isEmpty() && awaited.isEmpty() && prepared.isEmpty()));
             awaited.add(part);
-            coordinator.send(
-                    new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.attempt.after()),
-                    vote -> onVote(part, vote));
+            send(part, patient, stride.inKeyOrder() && inFlightMax > 1 ? SHORT_WAITS_MAX : 1);
         }
         if (awaited.isEmpty()) {
             decide();
         }
+    }
+
+    private void send(Part part, boolean patient, int waitsLeft) {
+        coordinator.send(
+                new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.attempt.after()),
+                vote -> {
+                    if (waitsLeft > 1 && phase == Phase.PREPARING && HeldKeys.REFUSAL.equals(vote)) {
+                        send(part, patient, waitsLeft - 1);
+                    } else {
+                        onVote(part, vote);
+                    }
+                });
     }
 
     private void onVote(Part part, Response vote) {
@@ -203,6 +215,7 @@ final class Try implements Proposal.Stamper {
     }
 
     private void onRefused(Key key, Response vote) {
+        int partsHeld = prepared.size();
         drop();
         if (vote instanceof Response.Written unmet) {
             own = null;
@@ -210,7 +223,7 @@ final class Try implements Proposal.Stamper {
             return;
         }
         switch (vote instanceof Response.Failure failure ? failure.code() : ErrorCode.UNAVAILABLE) {
-            case KEYS_HELD -> transaction.onConflict();
+            case KEYS_HELD -> transaction.onConflict(stride.afterConflict(partsHeld));
             case RESTORING, DISK_FULL, OVERLOADED, TOOLARGE, FUTURE -> transaction.answer(vote);
             default -> transaction.onUnreachable(key);
         }
@@ -316,13 +329,14 @@ final class Try implements Proposal.Stamper {
                 results.rebuild(transaction.whole, earlier.timestamp());
                 results.answerOnceKnown(earlier.timestamp());
             }
-            case Response.Failure failure when failure.code() == ErrorCode.KEYS_HELD -> transaction.onConflict();
+            case Response.Failure failure
+            when failure.code() == ErrorCode.KEYS_HELD -> transaction.onConflict(stride.afterConflict(0));
             default -> transaction.answer(outcome);
         }
     }
 
     private void onCommitted(List<Span> spans) {
-        Resolution resolution = new Resolution(coordinator, new Decision(id, transaction.anchor, stamp, spans));
+        Resolution resolution = Resolution.begin(coordinator, new Decision(id, transaction.anchor, stamp, spans));
         for (int i = 0; i < prepared.size(); i++) {
             Part part = prepared.get(i);
             List<Key> shared = part.sharedKeys();
