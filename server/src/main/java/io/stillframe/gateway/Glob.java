@@ -15,8 +15,6 @@ final class Glob {
     /** It keeps a set of states within a few words. */
     private static final int BYTES_AFTER_PREFIX_MAX = 256;
 
-    private static final int NO_MATCH = -1;
-
     private final byte[] pattern;
     private final int prefixLength;
     private final int elementCount;
