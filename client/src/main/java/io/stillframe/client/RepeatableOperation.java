@@ -35,6 +35,7 @@ final class RepeatableOperation<T> extends Operation<T> {
             case Request.Time time when time.ofCluster() -> fail(ErrorCode.CROSSGROUP, "`run`" + notYet);
             case Request.Load load when load.hasDeadlines() -> onRefused(Response.Failure.DEADLINES_NEED_UPGRADE);
             case Request.Scan scan when scan.isReverse() -> fail(ErrorCode.ERR, "a reverse scan" + notYet);
+            case Request.Scan scan when scan.listsVersions() -> fail(ErrorCode.ERR, "a key's history" + notYet);
             default -> {
                 return true;
             }

@@ -32,7 +32,9 @@ final class RouteCache {
         long generation = route.range().generation();
         List<CachedRange> overlapped = overlapping(span, Integer.MAX_VALUE);
         if (overlapped.stream()
-                .allMatch(old -> old.descriptor.generation() < generation || widens(route.range(), old.descriptor))) {
+                .allMatch(old -> old.descriptor.generation() < generation
+                        || widens(route.range(), old.descriptor)
+                        || movesHiddenKeys(route.range(), old.descriptor))) {
             overlapped.forEach(old -> cut(old, span));
             add(new CachedRange(span, route));
         } else {
@@ -61,6 +63,13 @@ final class RouteCache {
         return range.id() == old.id()
                 && range.generation() == old.generation()
                 && !old.span().contains(range.span());
+    }
+
+    /** Each node says, with generation 0, that it holds the keys that are hidden from a named user. Any of them will do. */
+    private static boolean movesHiddenKeys(RangeDescriptor range, RangeDescriptor old) {
+        return range.generation() == 0
+                && old.generation() == 0
+                && !range.voters().equals(old.voters());
     }
 
     private void cut(CachedRange old, Span taken) {

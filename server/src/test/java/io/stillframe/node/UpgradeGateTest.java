@@ -130,8 +130,7 @@ class UpgradeGateTest {
         Throwable refusal = catchThrowable(
                 () -> cluster.result(cluster.client().send(Request.Scan.versionsOf(key, 0, written, 1))));
 
-        KnownIssue.expectedToFail(
-                "not to be null", () -> assertThat(refusal).hasMessageContaining("once every node runs"));
+        assertThat(refusal).hasMessageContaining("once every node runs");
     }
 
     @Test
