@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.PrivateKey;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
@@ -51,6 +52,12 @@ public final class Tls {
 
     /** How many open connections have shown each client certificate. */
     private final Map<ClientCertificate, Integer> clients = new ConcurrentHashMap<>();
+
+    /** The open connections, accepted or dialled, whose other end has shown a certificate. */
+    private final Map<Channel, Trust> open = new ConcurrentHashMap<>();
+
+    /** What the other end showed, and the authorities that it was checked against. */
+    private record Trust(List<Certificate> shown, List<X509Certificate> authorities) {}
 
     private record ClientCertificate(Bearer bearer, Instant expiry) {}
 
@@ -134,7 +141,8 @@ public final class Tls {
     }
 
     /**
-     * Reads the files again, and returns whether they have changed. New connections then use them, and open ones go on.
+     * Reads the files again, and returns whether they have changed. New connections then use them. Open ones go on,
+     * unless the authority of their other end has been taken out.
      * If the files do not belong together or are not valid now, it throws and keeps the old ones.
      */
     public synchronized boolean reload() {
@@ -151,6 +159,7 @@ public final class Tls {
                                 : "the " + nameOf(self) + " role"));
             }
             contexts = new Contexts(files, self);
+            open.forEach(this::closeIfDistrusted);
             return true;
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(directory, e);
@@ -241,7 +250,9 @@ public final class Tls {
     /** A handler for an accepted channel. A handshake that stalls for 10 s fails. */
     public SslHandler newServerHandler(Channel accepted, ClientAuth clientAuth) {
         SocketAddress remote = accepted.remoteAddress();
-        ServerHandler handler = new ServerHandler(contexts.server().newEngine(accepted.alloc()));
+        Contexts used = contexts;
+        ServerHandler handler = new ServerHandler(used.server().newEngine(accepted.alloc()));
+        watchTrust(handler, used.files);
         SSLEngine engine = handler.engine();
         switch (clientAuth) {
             case REQUIRE -> engine.setNeedClientAuth(true);
@@ -279,7 +290,42 @@ public final class Tls {
 
     /** A handler for a dialled channel. */
     public SslHandler newClientHandler(ByteBufAllocator allocator) {
-        return contexts.client.newHandler(allocator);
+        Contexts used = contexts;
+        SslHandler handler = used.client.newHandler(allocator);
+        watchTrust(handler, used.files);
+        return handler;
+    }
+
+    private void watchTrust(SslHandler handler, TlsFiles used) {
+        Future<Channel> handshake = handler.handshakeFuture();
+        handshake.addListener(unused -> {
+            if (handshake.isSuccess()) {
+                noteTrust(handshake.getNow(), handler.engine().getSession(), used);
+            }
+        });
+    }
+
+    private void noteTrust(Channel channel, SSLSession session, TlsFiles used) {
+        Trust trust;
+        try {
+            trust = new Trust(List.of(session.getPeerCertificates()), used.authorities());
+        } catch (SSLPeerUnverifiedException showedNone) {
+            return;
+        }
+        open.put(channel, trust);
+        channel.closeFuture().addListener(closed -> open.remove(channel));
+        // The files may have changed during the handshake.
+        closeIfDistrusted(channel, trust);
+    }
+
+    private void closeIfDistrusted(Channel channel, Trust trust) {
+        TlsFiles files = contexts.files;
+        if (!files.authorities().containsAll(trust.authorities()) && !files.trusts(trust.shown())) {
+            if (channel.parent() != null) {
+                noteRefusal(channel.remoteAddress(), "the certificate of an open connection is no longer trusted");
+            }
+            channel.close();
+        }
     }
 
     /** Another node reports on its own certificate, which may be newer than the one that its open links showed. */

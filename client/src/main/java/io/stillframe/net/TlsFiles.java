@@ -11,14 +11,21 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
+import java.security.cert.CertPathBuilder;
 import java.security.cert.CertPathValidator;
+import java.security.cert.CertStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CollectionCertStoreParameters;
+import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
+import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,9 +65,7 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
 
     /** Throws unless the files belong together and are valid now, which they do not halfway through being replaced. */
     void verify() throws GeneralSecurityException {
-        PKIXParameters trusted = new PKIXParameters(authorities.stream()
-                .map(authority -> new TrustAnchor(authority, null))
-                .collect(Collectors.toSet()));
+        PKIXParameters trusted = new PKIXParameters(anchors());
         trusted.setRevocationEnabled(false);
         List<X509Certificate> path =
                 chain.stream().filter(link -> !authorities.contains(link)).toList();
@@ -69,6 +74,27 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
         if (!fits(key, chain.getFirst())) {
             throw new GeneralSecurityException("the key is not the certificate's");
         }
+    }
+
+    /** Whether one of the authorities vouches now for the first of the certificates that another end has shown. */
+    boolean trusts(List<Certificate> shown) {
+        X509CertSelector first = new X509CertSelector();
+        first.setCertificate((X509Certificate) shown.getFirst());
+        try {
+            PKIXBuilderParameters trusted = new PKIXBuilderParameters(anchors(), first);
+            trusted.setRevocationEnabled(false);
+            trusted.addCertStore(CertStore.getInstance("Collection", new CollectionCertStoreParameters(shown)));
+            CertPathBuilder.getInstance("PKIX").build(trusted);
+            return true;
+        } catch (GeneralSecurityException noPath) {
+            return false;
+        }
+    }
+
+    private Set<TrustAnchor> anchors() {
+        return authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet());
     }
 
     static Instant expiryOf(X509Certificate certificate) {

@@ -21,6 +21,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -43,6 +44,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TlsTest {
     record AdminEcho(byte[] bytes) implements Call<AdminEcho> {}
@@ -119,6 +122,39 @@ class TlsTest {
         assertThat(tls.reload()).isFalse();
         assertThat(echo(node, Tls.load(otherCerts, Role.ADMIN))).isNotEmpty();
         assertThatThrownBy(() -> echo(node, oldAdmin)).hasMessageContaining("TLS");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void takingAnAuthorityOutEndsTheConnectionsThatItOpened(boolean atTheNode, @TempDir Path changing)
+            throws IOException {
+        Certificates.create(otherCerts, List.of());
+        copyCertificates(certs, changing);
+        Tls node = Tls.load(atTheNode ? changing : certs, Role.NODE);
+        Tls admin = Tls.load(atTheNode ? certs : changing, Role.ADMIN);
+        Tls changed = atTheNode ? node : admin;
+        AdminEcho echo = new AdminEcho(new byte[1]);
+
+        try (StillframeClient client = StillframeClient.connect(ClientOptions.of(serve(node)), admin)) {
+            client.call(echo, Duration.ofSeconds(30));
+            copyCertificates(otherCerts, changing);
+            Files.write(
+                    changing.resolve("ca.crt"), Files.readAllBytes(certs.resolve("ca.crt")), StandardOpenOption.APPEND);
+            assertThat(changed.reload()).isTrue();
+            // The other end would refuse a new connection.
+            client.call(echo, Duration.ofSeconds(30));
+
+            copyCertificates(otherCerts, changing);
+            assertThat(changed.reload()).isTrue();
+
+            assertThatThrownBy(() -> client.call(echo, Duration.ofSeconds(30))).isInstanceOf(StillframeException.class);
+        }
+    }
+
+    private static void copyCertificates(Path from, Path to) throws IOException {
+        for (String file : List.of("ca.crt", "node.crt", "node.key", "admin.crt", "admin.key")) {
+            Files.copy(from.resolve(file), to.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     @Test
