@@ -6,6 +6,7 @@ import io.stillframe.net.Tls;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class Guard {
     private final AuditLog log;
     private final boolean hasCertificates;
     private volatile @Nullable Map<String, Rights> users;
+    private volatile BooleanSupplier lease = () -> true;
 
     public Guard(AuditLog log, boolean hasCertificates) {
         this.log = log;
@@ -35,6 +37,11 @@ public final class Guard {
         users = all.entrySet().stream()
                 .filter(user -> !user.getValue().isShutOut())
                 .collect(Collectors.toMap(Map.Entry::getKey, user -> Rights.of(user.getValue())));
+    }
+
+    /** Named users are served only while this holds. Any thread asks it, for each request. */
+    public void serveUsersWhile(BooleanSupplier rightsAreCurrent) {
+        lease = rightsAreCurrent;
     }
 
     public Pass passFor(Bearer bearer, String address) {
@@ -57,6 +64,14 @@ public final class Guard {
             throw new StillframeException(ErrorCode.UNAVAILABLE, "the node has yet to learn of the cluster's users");
         }
         return known.get(name);
+    }
+
+    void requireCurrentRights() {
+        if (!lease.getAsBoolean()) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node is cut off from most of the cluster, so it cannot tell whether the user still has its rights");
+        }
     }
 
     boolean knowsUsers() {

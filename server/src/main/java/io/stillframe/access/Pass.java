@@ -189,6 +189,7 @@ public final class Pass {
                     action,
                     "user " + user.name() + " is revoked, or has been given no rights, or none since `range repair`");
         }
+        guard.requireCurrentRights();
         return rights;
     }
 

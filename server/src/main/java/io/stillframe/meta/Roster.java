@@ -143,6 +143,11 @@ public final class Roster {
         }
     }
 
+    /** Takes in settings that a peer has from a leader, if they are newer. */
+    public void update(Settings heard) {
+        update(new ClusterView(heard, List.of(), metaVoters, release));
+    }
+
     public ClusterView view() {
         return new ClusterView(settings, List.copyOf(members.values()), metaVoters, release);
     }

@@ -4,11 +4,15 @@ import io.stillframe.access.User;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Key;
+import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 
 /** The calls that manage named users. */
 public final class UserCalls {
+    /** For how long a node serves named users after it last made sure that it has missed no change of their rights. */
+    public static final Duration RIGHTS_LEASE = Duration.ofSeconds(15);
+
     private UserCalls() {}
 
     /** Makes a user, or replaces all its rights. */
@@ -28,7 +32,7 @@ public final class UserCalls {
         }
     }
 
-    /** The change is durable, and in force on all nodes but these. */
+    /** The change is durable, and in force on all nodes but these. They stop serving the old rights within {@link #RIGHTS_LEASE}. */
     public record UserChanged(List<Integer> unconfirmedNodes) {}
 
     public record ListUsers() implements Call<Users> {}

@@ -339,6 +339,7 @@ public final class Node implements Self, OwnNode {
                 open.links(),
                 () -> started.diskUse().full(),
                 open.identity().replicasToCreate());
+        guard.serveUsersWhile(started.agent()::hasCurrentRights);
         services.complete(started);
         started.agent().firstNews().thenRun(() -> hasNews = true);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.access.User;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Environment;
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.UserCalls;
 import io.stillframe.meta.UserCalls.ListUsers;
 import io.stillframe.meta.UserCalls.RevokeUser;
 import io.stillframe.meta.UserCalls.SetUser;
@@ -25,12 +25,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class UsersTest {
     private static final SetUser SET_ANN = new SetUser("ann", List.of(Key.of("a")), List.of(), false);
 
-    private final TestCluster cluster = TestCluster.of(3);
+    private TestCluster cluster = TestCluster.of(3);
+    private Key annsKey = Key.of("a");
 
     @Test
     void aNodeConfirmsARevocationOnlyOnceItHasSavedIt() {
@@ -105,12 +107,115 @@ class UsersTest {
         assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("user set"));
     }
 
+    @Test
+    void nodesThatAreCutOffWithARangeStopServingARevokedUserAlsoAfterARestart() {
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        cut(holders, others(holders));
+        assertThat(ask(others(holders).getFirst(), new RevokeUser("ann")).unconfirmedNodes())
+                .hasSize(2);
+
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
+
+        holders.forEach(TestNode::kill);
+        holders.forEach(TestNode::start);
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
+
+        cluster.simulator.network().heal();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertAnnGets(ErrorCode.NOPERM, holders);
+    }
+
+    @Test
+    void usersAreServedWhileOnlyTheMetadataGroupIsDownAlsoAfterARestart() {
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        others(holders).subList(0, 2).forEach(TestNode::kill);
+        cluster.runFor(UserCalls.RIGHTS_LEASE.multipliedBy(3));
+        holders.forEach(this::readAsAnn);
+
+        holders.getFirst().kill();
+        holders.getFirst().start();
+        cluster.runFor(UserCalls.RIGHTS_LEASE.multipliedBy(2));
+        holders.forEach(this::readAsAnn);
+    }
+
+    @Test
+    void withoutAMetadataLeaderARevocationIsLearntFromAPeer() {
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        cut(holders, others(holders));
+        ask(others(holders).getFirst(), new RevokeUser("ann"));
+        others(holders).subList(0, 2).forEach(TestNode::kill);
+        cluster.simulator.network().heal();
+
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+
+        assertAnnGets(ErrorCode.NOPERM, holders);
+    }
+
+    @Test
+    void aRevocationThatMostNodesLackDoesNotReportSuccess() {
+        List<TestNode> few = others(leaveAnnsRangeToTwoOfFive()).subList(0, 2);
+        cut(few, others(few));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThatThrownBy(() -> ask(few.getFirst(), new RevokeUser("ann")))
+                .hasMessageContaining("may serve the old rights");
+    }
+
+    /** Returns the two nodes outside the metadata group, which are a majority of the range's replicas. */
+    private List<TestNode> leaveAnnsRangeToTwoOfFive() {
+        cluster = TestCluster.of(5);
+        letNodesRecogniseAnn();
+        cluster.call(SET_ANN);
+        cluster.call(new Admin.SplitRanges(
+                IntStream.range(10, 40).mapToObj(i -> Key.of("a" + i)).toList()));
+        cluster.runFor(Duration.ofSeconds(60));
+        cluster.set("placement.balance", "off");
+        cluster.runFor(Duration.ofSeconds(10));
+        List<Integer> voters = cluster.status().metaVoters();
+        List<TestNode> holders = cluster.nodes.stream()
+                .filter(node -> !voters.contains(node.id()))
+                .toList();
+        assertThat(holders).hasSize(2);
+        annsKey = cluster.ranges().stream()
+                .filter(range ->
+                        holders.stream().allMatch(node -> range.replicas().contains(node.id())))
+                .toList()
+                .getLast()
+                .start();
+        holders.forEach(this::readAsAnn);
+        return holders;
+    }
+
+    private UserCalls.UserChanged ask(TestNode node, RevokeUser call) {
+        return cluster.result(cluster.send(node, call));
+    }
+
+    private List<TestNode> others(List<TestNode> some) {
+        return cluster.nodes.stream().filter(node -> !some.contains(node)).toList();
+    }
+
+    private void cut(List<TestNode> some, List<TestNode> others) {
+        for (TestNode one : some) {
+            for (TestNode other : others) {
+                cluster.simulator.network().block(one.machine, other.machine);
+                cluster.simulator.network().block(other.machine, one.machine);
+            }
+        }
+    }
+
+    private void assertAnnGets(ErrorCode code, List<TestNode> nodes) {
+        for (TestNode node : nodes) {
+            assertThatThrownBy(() -> readAsAnn(node)).matches(failure -> Futures.codeOf(failure) == code, code.name());
+        }
+    }
+
     private void readAsAnn(TestNode node) {
         SimProcess user = cluster.simulator
                 .newMachine("ann" + cluster.simulator.nowNanos())
                 .start();
         Environment asAnn = TestNode.withNetwork(user, new UserNetwork(user.network(), "ann", true));
-        cluster.result(new AsyncClient(asAnn, user.newLoop("ann"), ClientOptions.of(node.address)).get(Key.of("a")));
+        cluster.result(new AsyncClient(asAnn, user.newLoop("ann"), ClientOptions.of(node.address)).get(annsKey));
     }
 
     private void letNodesRecogniseAnn() {
@@ -142,6 +247,10 @@ class UsersTest {
 
         clients.forEach(client -> cluster.result(client.get(Key.of("a"))));
         Throwable failure = catchThrowable(() -> clients.forEach(client -> cluster.result(client.now())));
-        KnownIssue.expectedToFail("cannot reach n1", () -> assertThat(failure).isNull());
+        assertThat(failure).isNull();
+        for (AsyncClient client : clients) {
+            assertThat(Futures.codeOf(catchThrowable(() -> cluster.result(client.get(Key.of("z"))))))
+                    .isEqualTo(ErrorCode.NOPERM);
+        }
     }
 }

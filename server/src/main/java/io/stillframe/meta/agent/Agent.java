@@ -65,6 +65,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private final Handlers handlers = new Handlers();
     private final LeaderLink link;
     private final Reporter reporter;
+    private final RightsLease rightsLease;
     private final ClusterTime time;
     private final Timekeeper timekeeper;
     private final List<Consumer<Settings>> settingsListeners = new ArrayList<>();
@@ -87,6 +88,8 @@ public final class Agent implements Cluster, AutoCloseable {
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
         link = new LeaderLink(this, roster, () -> leader, config.random());
         reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
+        rightsLease = new RightsLease(
+                this, roster, config.host()::hasOldDisk, heard -> changeRoster(() -> roster.update(heard)));
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
         new LostNodes(this, config).register();
@@ -165,6 +168,11 @@ public final class Agent implements Cluster, AutoCloseable {
 
     private void introduce(Member member, int to) {
         call(to, new Internal.Introduce(member), INTRODUCTION_TIMEOUT);
+    }
+
+    /** See {@link RightsLease}. Any thread may call this. */
+    public boolean hasCurrentRights() {
+        return rightsLease.isHeld();
     }
 
     public boolean hasLeader() {
@@ -360,6 +368,7 @@ public final class Agent implements Cluster, AutoCloseable {
             }
             return CompletableFuture.completedFuture(new Internal.Heard(survey.heardThrough(report)));
         });
+        handle(Internal.CompareSettings.class, Role.NODE, rightsLease::answer);
         handle(Internal.Introduce.class, Role.NODE, call -> {
             roster.hint(call.member());
             return CompletableFuture.completedFuture(new Call.Ok());
@@ -421,6 +430,7 @@ public final class Agent implements Cluster, AutoCloseable {
         }
         link.tick();
         reporter.tick();
+        rightsLease.tick();
         timekeeper.tick();
     }
 
@@ -447,16 +457,21 @@ public final class Agent implements Cluster, AutoCloseable {
                 Release.ownVersion());
     }
 
-    private void hear(Internal.News news) {
+    private void changeRoster(Runnable change) {
+        Settings former = settings();
+        change.run();
+        if (settings() != former) {
+            settingsListeners.forEach(listener -> listener.accept(settings()));
+        }
+    }
+
+    private void hear(Internal.News news, long askedNanos) {
         ranges.observe(news.clock());
         config.store().raiseGcThreshold(news.gcThreshold());
-        Settings before = settings();
-        roster.update(news.view());
+        changeRoster(() -> roster.update(news.view()));
+        rightsLease.renewFrom(askedNanos);
         if (!news.view().metaVoters().contains(nodeId())) {
             survey = new RangeSurvey();
-        }
-        if (settings() != before) {
-            settingsListeners.forEach(listener -> listener.accept(settings()));
         }
         if (state() == NodeStatus.State.REMOVED) {
             config.host().onRemoved();

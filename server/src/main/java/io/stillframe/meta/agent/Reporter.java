@@ -13,8 +13,8 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +41,9 @@ final class Reporter {
     private final Retirer retirer;
     private final LongFunction<Internal.NodeFigures> figures;
     private final BooleanSupplier halting;
-    private final Consumer<Internal.News> onNews;
+    /** Also takes the time at which the news was asked for. */
+    private final ObjLongConsumer<Internal.News> onNews;
+
     private final RangeNews rangeNews;
     private final Briefings briefings;
     private long reports;
@@ -63,7 +65,7 @@ final class Reporter {
             LeaderLink link,
             LongFunction<Internal.NodeFigures> figures,
             BooleanSupplier halting,
-            Consumer<Internal.News> onNews) {
+            ObjLongConsumer<Internal.News> onNews) {
         this.halting = halting;
         rangeNews = new RangeNews(config.self().id(), config.random().nextLong());
         this.config = config;
@@ -187,6 +189,7 @@ final class Reporter {
                 ranges.stretch());
         Duration timeout = Duration.ofNanos(
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
+        long askedNanos = config.loop().nanoTime();
         return link.call(report, timeout).thenApply(news -> {
             // A leader of release 0.6.0 does not say. It has what it was sent in its term.
             heardThrough = Objects.requireNonNullElse(
@@ -195,7 +198,7 @@ final class Reporter {
                 hurry();
             }
             term = news.term();
-            onNews.accept(news);
+            onNews.accept(news, askedNanos);
             return news;
         });
     }

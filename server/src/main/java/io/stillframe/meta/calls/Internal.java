@@ -6,6 +6,7 @@ import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.NodeStatus;
+import io.stillframe.meta.Settings;
 import io.stillframe.meta.placement.RangeFigures;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
@@ -79,6 +80,11 @@ public final class Internal {
             return true;
         }
     }
+
+    /** Asks a peer for its settings, if they are newer than this version. Since 0.7.1. */
+    public record CompareSettings(long version) implements Call<NewerSettings> {}
+
+    public record NewerSettings(@Nullable Settings settings) {}
 
     /** Gives the address of a member that may have joined while the receiver was away. */
     public record Introduce(Member member) implements Call<Call.Ok> {}

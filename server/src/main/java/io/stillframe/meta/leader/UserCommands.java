@@ -89,11 +89,21 @@ final class UserCommands {
     }
 
     private CompletableFuture<UserChanged> spread(long version, int reportsLeft) {
-        List<Integer> unconfirmed = leader.members.all().stream()
+        List<Integer> nodes = leader.members.all().stream()
                 .filter(member -> member.state().mayReturn())
                 .map(Member::id)
+                .toList();
+        List<Integer> unconfirmed = nodes.stream()
                 .filter(node -> settingsVersions.getOrDefault(node, 0L) < version)
                 .toList();
+        if (reportsLeft == 0 && 2 * unconfirmed.size() >= nodes.size()) {
+            // So many can renew each other's leases on the old rights.
+            throw new StillframeException(
+                    ErrorCode.UNKNOWN,
+                    "the change is saved, but the nodes " + unconfirmed + " have not confirmed it. They are half of the"
+                            + " cluster or more, so they may serve the old rights until they hear from the rest."
+                            + " Stop those that clients can reach, or repeat the command once they are back");
+        }
         return unconfirmed.isEmpty() || reportsLeft == 0
                 ? completedFuture(new UserChanged(unconfirmed))
                 : askForReports.get().thenCompose(_ -> spread(version, reportsLeft - 1));

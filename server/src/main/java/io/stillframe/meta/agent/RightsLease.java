@@ -1,0 +1,95 @@
+package io.stillframe.meta.agent;
+
+import io.stillframe.environment.Release;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Roster;
+import io.stillframe.meta.Settings;
+import io.stillframe.meta.UserCalls;
+import io.stillframe.meta.calls.Internal;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Bounds how long a node can serve rights that have been withdrawn. An answer of the metadata leader renews the lease.
+ * So do the answers of half of all nodes, since a change of rights succeeds only once more than half have saved it. See
+ * {@code journal/rights-as-a-lease.md}.
+ */
+final class RightsLease {
+    private static final long LEASE_NANOS = UserCalls.RIGHTS_LEASE.toNanos();
+    /** The peers are asked once less than this is left. */
+    private static final long LOW_NANOS = LEASE_NANOS * 2 / 3;
+
+    private static final long ROUND_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Cluster cluster;
+    private final Roster roster;
+    private final BooleanSupplier hasOldDisk;
+    private final Consumer<Settings> onNewer;
+    private volatile long endNanos;
+    private long nextRoundNanos;
+
+    RightsLease(Cluster cluster, Roster roster, BooleanSupplier hasOldDisk, Consumer<Settings> onNewer) {
+        this.cluster = cluster;
+        this.roster = roster;
+        this.hasOldDisk = hasOldDisk;
+        this.onNewer = onNewer;
+        endNanos = cluster.loop().nanoTime();
+        nextRoundNanos = endNanos + ROUND_NANOS;
+    }
+
+    /** Any thread may ask. It reads the clock, since after a pause requests can come before the next tick. */
+    boolean isHeld() {
+        return endNanos - cluster.loop().nanoTime() > 0;
+    }
+
+    /** Call it once all that had changed by that time is in force on this node. */
+    void renewFrom(long askedNanos) {
+        if (askedNanos + LEASE_NANOS - endNanos > 0) {
+            endNanos = askedNanos + LEASE_NANOS;
+        }
+    }
+
+    void tick() {
+        long nowNanos = cluster.loop().nanoTime();
+        if (endNanos - nowNanos < LOW_NANOS
+                && nowNanos - nextRoundNanos >= 0
+                && !roster.settings().users().isEmpty()
+                && roster.hasReached(Release.V0_7_1)) {
+            nextRoundNanos = nowNanos + ROUND_NANOS;
+            askAll(nowNanos);
+        }
+    }
+
+    CompletableFuture<Internal.NewerSettings> answer(Internal.CompareSettings call) {
+        Settings own = roster.settings();
+        return hasOldDisk.getAsBoolean()
+                ? Futures.failed(ErrorCode.UNAVAILABLE, "this node has an old disk")
+                : CompletableFuture.completedFuture(
+                        new Internal.NewerSettings(own.version() > call.version() ? own : null));
+    }
+
+    private void askAll(long askedNanos) {
+        List<Integer> nodes = roster.nodes();
+        Set<Integer> answered = new HashSet<>();
+        var question = new Internal.CompareSettings(roster.settings().version());
+        for (int node : nodes) {
+            cluster.call(node, question, PEER_TIMEOUT).thenAccept(newer -> {
+                if (newer.settings() != null) {
+                    onNewer.accept(newer.settings());
+                }
+                answered.add(node);
+                if (2 * answered.size() >= nodes.size()) {
+                    renewFrom(askedNanos);
+                }
+            });
+        }
+    }
+}
