@@ -13,7 +13,7 @@ setting, a refused write and a deletion of backups left no line on any node. The
 | In the metadata group, looked up for each connection | Reads and writes would stop with that group |
 | **In the settings' row** | Chosen. Every node already gets it at once, and keeps it through restarts. Reports now say which version they have, so it is sent only when it changes, and `user revoke` can name the nodes that lack it |
 
-A node that is cut off keeps the old rights. Making rights a lease would close that gap, but would stop every named user whenever the metadata group is down.
+In 0.7.0 a node that was cut off kept the old rights. They are now [a lease](rights-as-a-lease.md).
 
 Revocation is by name, and for good. Revoking all certificates issued before some time would rest on wall clocks, and certificates are backdated by a day.
 
@@ -42,7 +42,8 @@ A scan beyond the prefixes is refused. Filtering would make a partial answer loo
 
 ## The log
 
-Refusing administration while the log cannot be written would make it complete, but a full disk could then not be mended. So nothing waits, and what finds no room is counted.
+Refusing administration while the log cannot be written would make it complete, but a full disk could then not be mended. So in 0.7.0 nothing waited.
+[Changes now do](bugs/audit-log-misses-changes-after-a-crash.md), and what else finds no room is counted.
 Refusals may take only half of the queue, and each caller's are limited, or anyone could rotate the evidence away.
 
 `backup delete` runs without a cluster. A record in the collection would be the natural place, but whoever can delete backups can delete that too.

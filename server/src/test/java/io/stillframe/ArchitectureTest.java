@@ -36,9 +36,9 @@ class ArchitectureTest {
             List.of("range"),
             List.of("raft", "wal", "storage"),
             List.of("mvcc", "governor"),
-            List.of("client", "rpc", "machine", "disk"),
+            List.of("client", "rpc", "machine"),
             List.of("environment", "access"),
-            List.of("net"),
+            List.of("net", "disk"),
             List.of("runtime", "flow"),
             List.of("protocol"));
 

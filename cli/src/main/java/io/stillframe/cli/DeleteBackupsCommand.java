@@ -5,6 +5,7 @@ import io.stillframe.access.AuditFile;
 import io.stillframe.access.NoteBackupDeletion;
 import io.stillframe.archive.Archive;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +52,13 @@ final class DeleteBackupsCommand extends ClusterAction {
         String account = System.getProperty("user.name");
         AuditEvent event =
                 AuditEvent.deletion("account:" + account, "this machine", collection.uri(), List.copyOf(named));
-        logHere(event);
+        List<String> problems = logHere(event);
+        if (!problems.isEmpty()
+                && !logInCluster(
+                        new NoteBackupDeletion(account, collection.uri(), List.copyOf(named), event.outcome()))) {
+            throw new Failure(
+                    "nothing was deleted, since this command " + problems.getFirst() + ". Give --audit-log or --addr.");
+        }
         try {
             delete(named);
             event = event.ended(null);
@@ -86,20 +93,23 @@ final class DeleteBackupsCommand extends ClusterAction {
         } catch (IOException e) {
             return List.of("cannot make the folder of its audit log: " + e);
         }
-        AuditFile log = new AuditFile(auditLog);
-        try (log) {
-            log.record(event);
+        try (AuditFile log = new AuditFile(auditLog)) {
+            return log.save(event)
+                    .handle((_, failure) -> failure == null ? List.<String>of() : List.of(Futures.messageOf(failure)))
+                    .join();
         }
-        return log.warnings();
     }
 
-    private void logInCluster(NoteBackupDeletion deletion) {
+    /** Returns whether a node has logged it. */
+    private boolean logInCluster(NoteBackupDeletion deletion) {
         try {
             if (addresses != null && !addresses.isEmpty()) {
                 cluster().callBriefly(deletion);
+                return true;
             }
         } catch (StillframeException | ParameterException e) {
             note("No node has logged this: " + e.getMessage());
         }
+        return false;
     }
 }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
@@ -103,7 +104,12 @@ public record AuditEvent(
         }
         String message = String.valueOf(Futures.unwrap(failure).getMessage());
         String shown = cut(withoutPasswords(message, details == null ? "" : details), REASON_LENGTH_MAX);
-        return new AuditEvent(who, from, action, details, "failed", shown);
+        String ending = Futures.codeOf(failure) == ErrorCode.UNKNOWN ? "unknown" : "failed";
+        return new AuditEvent(who, from, action, details, ending, shown);
+    }
+
+    boolean isRevocation() {
+        return action.equals("RevokeUser");
     }
 
     boolean isRefusal() {

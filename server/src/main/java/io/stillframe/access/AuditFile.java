@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import io.stillframe.disk.Folders;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,11 +22,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Appends events to a file, on a thread of its own. Those that find no room are counted, and the count is logged. */
@@ -39,18 +46,34 @@ public final class AuditFile implements AuditLog, AutoCloseable {
     private static final Duration COUNT_PERIOD = Duration.ofSeconds(5);
     private static final Duration HANG_TIME = Duration.ofSeconds(2);
 
-    private record Dated(Instant time, AuditEvent event) {}
+    /** A line that must be saved is kept aside if the file has not taken it by then. */
+    private static final Duration PATIENCE = Duration.ofMillis(200);
+
+    private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(3);
+
+    static final FileAttribute<?> CLOSED_TO_OTHERS =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----"));
+
+    private record Line(Supplier<String> text, CompletableFuture<Void> synced) {
+        static Line of(AuditEvent event) {
+            Instant time = Instant.now();
+            return new Line(() -> event.toLine(time), new CompletableFuture<>());
+        }
+    }
 
     private final Path file;
+    private final @Nullable PendingLines pending;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("audit-log").daemon().factory());
 
     // These three are guarded by this object, which is never held for a write.
-    private final List<Dated> waiting = new ArrayList<>();
+    private final List<Line> waiting = new ArrayList<>();
     private final Map<String, Long> omitted = new TreeMap<>();
     private final Map<String, Long> refusalsPaidUntilNanos = new HashMap<>();
 
-    // These three belong to the thread.
+    // These belong to the thread.
+    private boolean isNameSynced;
+    private List<Line> unsynced = List.of();
     private boolean hasCheckedEnd;
     private ByteBuffer unwritten = ByteBuffer.allocate(0);
     private long countedNanos = System.nanoTime();
@@ -61,7 +84,19 @@ public final class AuditFile implements AuditLog, AutoCloseable {
     private volatile @Nullable String failure;
 
     public AuditFile(Path file) {
+        this(file, null);
+    }
+
+    /** Lines that must be saved while the file hangs or fails wait in {@code pendingFolder}, through restarts too. */
+    public AuditFile(Path file, @Nullable Path pendingFolder) {
         this.file = file;
+        pending = pendingFolder == null ? null : new PendingLines(pendingFolder);
+        if (pending != null) {
+            pending.recover(text -> {
+                waiting.add(new Line(() -> text, new CompletableFuture<>()));
+                return waiting.getLast().synced();
+            });
+        }
         var _ = thread.scheduleWithFixedDelay(this::write, 0, WRITE_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -71,16 +106,48 @@ public final class AuditFile implements AuditLog, AutoCloseable {
                 ? waiting.size() < WAITING_MAX / 2 && tryPayForRefusal(event.who())
                 : waiting.size() < WAITING_MAX;
         if (hasRoom) {
-            waiting.add(new Dated(Instant.now(), event));
+            waiting.add(Line.of(event));
         } else {
             omitted.merge(event.who(), 1L, Long::sum);
         }
     }
 
+    @Override
+    public CompletableFuture<Void> save(AuditEvent event) {
+        return Futures.attempt(() -> save(Line.of(event), event.who()))
+                .orTimeout(SAVE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(_ -> Futures.failed(
+                        ErrorCode.UNAVAILABLE, describe(Objects.requireNonNullElse(failure, "it hangs"))));
+    }
+
+    private CompletableFuture<Void> save(Line line, String who) {
+        synchronized (this) {
+            if (waiting.size() < WAITING_MAX) {
+                waiting.add(line);
+                thread.execute(this::write);
+            } else {
+                omitted.merge(who, 1L, Long::sum);
+            }
+        }
+        CompletableFuture<Void> saved = line.synced().copy();
+        if (pending != null) {
+            PendingLines aside = pending;
+            saved.copy()
+                    .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                    .exceptionallyCompose(_ -> aside.keep(line.text().get(), line.synced()))
+                    .thenAccept(saved::complete);
+        }
+        return saved;
+    }
+
     /** Each continues a sentence that starts with the writer's name. */
     public List<String> warnings() {
         String problem = writing && System.nanoTime() - triedNanos > HANG_TIME.toNanos() ? "it hangs" : failure;
-        return problem == null ? List.of() : List.of("cannot write its audit log, " + file + ": " + problem);
+        return problem == null ? List.of() : List.of(describe(problem));
+    }
+
+    private String describe(String problem) {
+        return "cannot write its audit log, " + file + ": " + problem;
     }
 
     /** Writes what waits, unless the file hangs. */
@@ -106,8 +173,8 @@ public final class AuditFile implements AuditLog, AutoCloseable {
         return affordable;
     }
 
-    private synchronized List<Dated> takeWaiting() {
-        List<Dated> taken = List.copyOf(waiting);
+    private synchronized List<Line> takeWaiting() {
+        List<Line> taken = List.copyOf(waiting);
         waiting.clear();
         return taken;
     }
@@ -123,7 +190,8 @@ public final class AuditFile implements AuditLog, AutoCloseable {
         try {
             append();
             StringBuilder lines = new StringBuilder();
-            takeWaiting().forEach(dated -> lines.append(dated.event().toLine(dated.time())));
+            unsynced = takeWaiting();
+            unsynced.forEach(line -> lines.append(line.text().get()));
             if (closing || System.nanoTime() - countedNanos >= COUNT_PERIOD.toNanos()) {
                 countedNanos = System.nanoTime();
                 takeOmitted()
@@ -149,8 +217,8 @@ public final class AuditFile implements AuditLog, AutoCloseable {
         if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && Files.size(file) >= FILE_BYTES_MAX) {
             rotate();
         }
-        var closedToOthers = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-r-----"));
-        try (FileChannel channel = FileChannel.open(file, Set.of(CREATE, APPEND), closedToOthers)) {
+        try (FileChannel channel = FileChannel.open(file, Set.of(CREATE, APPEND), CLOSED_TO_OTHERS)) {
+            isNameSynced &= !Files.isRegularFile(file) || channel.size() > 0;
             if (!hasCheckedEnd && endsInsideLine()) {
                 channel.write(US_ASCII.encode("\n"));
             }
@@ -160,7 +228,17 @@ public final class AuditFile implements AuditLog, AutoCloseable {
             }
             if (Files.isRegularFile(file)) {
                 channel.force(false);
+                syncName();
             }
+        }
+        unsynced.forEach(line -> line.synced().complete(null));
+    }
+
+    private void syncName() throws IOException {
+        if (!isNameSynced) {
+            Path real = file.toRealPath();
+            Folders.syncOrFileSystem(real.resolveSibling(""), real);
+            isNameSynced = true;
         }
     }
 

@@ -12,15 +12,19 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides what one connection may do and see. A refusal is logged, and is a {@link StillframeException} with NOPERM. */
 public final class Pass {
+    private static final Logger LOG = LoggerFactory.getLogger(Pass.class);
     private static final String WRITE = "Write";
 
     private final Guard guard;
@@ -88,16 +92,19 @@ public final class Pass {
         }
     }
 
-    /** Answers a call, for which the caller needs at least this role, on the node with this id. */
-    public CompletableFuture<?> call(Call<?> call, Role least, int node, Supplier<CompletableFuture<?>> handler) {
-        return Futures.attempt(() -> answer(call, least, node, handler).thenApply(Object.class::cast));
+    /** Answers a call, for which the caller needs at least this role, on the node with this id. Call it on the executor, on which the handler then runs too. */
+    public CompletableFuture<?> call(
+            Call<?> call, Role least, int node, Executor executor, Supplier<CompletableFuture<?>> handler) {
+        return Futures.attempt(
+                () -> answer(call, least, node, executor, handler).thenApply(Object.class::cast));
     }
 
-    private CompletableFuture<?> answer(Call<?> call, Role least, int node, Supplier<CompletableFuture<?>> handler) {
+    private CompletableFuture<?> answer(
+            Call<?> call, Role least, int node, Executor executor, Supplier<CompletableFuture<?>> handler) {
         String action = call.getClass().getSimpleName();
         requireRole(least, action);
         if (least == Role.ADMIN && !AuditEvent.isRoutine(action)) {
-            return logged(AuditEvent.start(who, address, action, call), handler);
+            return logged(AuditEvent.start(who, address, action, call), executor, handler);
         }
         if (!(bearer instanceof NamedUser user) || least == Role.ADMIN) {
             return handler.get();
@@ -149,10 +156,31 @@ public final class Pass {
                 : work.get());
     }
 
-    private CompletableFuture<?> logged(AuditEvent start, Supplier<CompletableFuture<?>> handler) {
-        guard.log().record(start);
-        return Futures.attempt(() -> handler.get().thenApply(Object.class::cast))
-                .whenComplete((_, failure) -> guard.log().record(start.ended(failure)));
+    /** Nothing but a revocation is done before its start has been saved. */
+    private CompletableFuture<?> logged(AuditEvent start, Executor executor, Supplier<CompletableFuture<?>> handler) {
+        CompletableFuture<Void> saved = guard.log().save(start);
+        CompletableFuture<Object> done = saved.handleAsync(
+                        (_, unsaved) -> {
+                            if (unsaved != null) {
+                                requireRevocation(start, Futures.messageOf(unsaved));
+                            }
+                            requireRole(Role.ADMIN, start.action());
+                            return handler.get().thenApply(Object.class::cast);
+                        },
+                        saved.isDone() ? Runnable::run : executor)
+                .thenCompose(Function.identity());
+        return done.handle((_, failure) -> guard.log().save(start.ended(failure)))
+                .thenCompose(ending -> saved.isCompletedExceptionally() ? saved : ending)
+                .handle((_, _) -> done)
+                .thenCompose(Function.identity());
+    }
+
+    private static void requireRevocation(AuditEvent unsaved, String problem) {
+        if (!unsaved.isRevocation()) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE, "the node " + problem + "; mend that, or use another node");
+        }
+        LOG.warn("{} revokes {}, but this node {}", unsaved.who(), unsaved.details(), problem);
     }
 
     /** A read that has outlasted its user's rights is refused. A write is not, since it may have been applied. */

@@ -95,6 +95,24 @@ class AuditFileTest {
                 .isEqualTo(2 * AuditFile.WAITING_MAX + 1);
     }
 
+    @Test
+    void aLineThatTheFileCouldNotTakeIsLoggedOnceAfterARestart() throws IOException {
+        Path file = dir.resolve("unmounted/log");
+        Path pending = dir.resolve("pending");
+        try (AuditFile log = new AuditFile(file, pending)) {
+            log.save(AuditEvent.start("role:admin", "here", "RevokeUser", Map.of()))
+                    .join();
+        }
+
+        Files.createDirectory(dir.resolve("unmounted"));
+        new AuditFile(file, pending).close();
+        new AuditFile(file, pending).close();
+
+        assertThat(parse(Files.readString(file)))
+                .map(line -> line.get("action").asText())
+                .containsExactly("RevokeUser");
+    }
+
     private static List<JsonNode> parse(String written) {
         return written.lines()
                 .map(line -> Json.fromBytes(line.getBytes(US_ASCII), JsonNode.class))

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.meta.UserCalls.RevokeUser;
 import io.stillframe.net.Bearer.NamedUser;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -19,6 +20,7 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Scanned;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
@@ -48,11 +50,45 @@ class PassTest {
     }
 
     @Test
+    void aCommandWaitsUntilItsStartIsSavedAndOnlyARevocationGoesOnWithout() {
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        AuditLog slow = new AuditLog() {
+            @Override
+            public void record(AuditEvent event) {}
+
+            @Override
+            public CompletableFuture<Void> save(AuditEvent event) {
+                return saved;
+            }
+        };
+        Pass admin = new Guard(slow, true).passFor(Role.ADMIN, "there");
+        List<Call<?>> done = new ArrayList<>();
+        Stream.of(new AddedLater(), new RevokeUser("ann"))
+                .forEach(call -> admin.call(call, Role.ADMIN, 1, Runnable::run, () -> completedFuture(done.add(call))));
+        assertThat(done).isEmpty();
+
+        saved.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, "it hangs"));
+
+        assertThat(done).containsExactly(new RevokeUser("ann"));
+    }
+
+    @Test
+    void aCommandThatMayHaveTakenEffectIsNotLoggedAsFailed() {
+        for (ErrorCode code : List.of(ErrorCode.UNKNOWN, ErrorCode.ERR)) {
+            guard.passFor(Role.ADMIN, "there")
+                    .call(new AddedLater(), Role.ADMIN, 1, Runnable::run, () -> Futures.failed(code, "no"));
+        }
+
+        assertThat(events).map(AuditEvent::outcome).containsExactly("started", "unknown", "started", "failed");
+    }
+
+    @Test
     void aNewKindOfCallIsRefusedToAConfinedUserAndLoggedForAnAdministrator() {
         for (Role least : Role.values()) {
-            assertForbidden(pass.call(new AddedLater(), least, 1, () -> completedFuture("secret")));
+            assertForbidden(pass.call(new AddedLater(), least, 1, Runnable::run, () -> completedFuture("secret")));
         }
-        guard.passFor(Role.ADMIN, "there").call(new AddedLater(), Role.ADMIN, 1, () -> completedFuture("done"));
+        guard.passFor(Role.ADMIN, "there")
+                .call(new AddedLater(), Role.ADMIN, 1, Runnable::run, () -> completedFuture("done"));
 
         assertThat(events)
                 .map(AuditEvent::outcome)
@@ -82,7 +118,7 @@ class PassTest {
                 .isEqualTo(new Response.Done(5, Span.ALL.withStart(Key.of("m0"))));
         Supplier<CompletableFuture<?>> terms =
                 () -> completedFuture(new FindLeaders.Reply(List.of(3L, 4L), List.of(1, 2)));
-        assertThat(pass.call(new FindLeaders(List.of(OWN, OTHER)), Role.READ, 1, terms)
+        assertThat(pass.call(new FindLeaders(List.of(OWN, OTHER)), Role.READ, 1, Runnable::run, terms)
                         .resultNow())
                 .isEqualTo(new FindLeaders.Reply(List.of(3L, 0L), List.of(1, 0)));
     }

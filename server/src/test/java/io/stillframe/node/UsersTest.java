@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.access.User;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.client.AsyncClient;
@@ -154,12 +155,17 @@ class UsersTest {
 
     @Test
     void aRevocationThatMostNodesLackDoesNotReportSuccess() {
-        List<TestNode> few = others(leaveAnnsRangeToTwoOfFive()).subList(0, 2);
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        List<TestNode> few = others(holders).subList(0, 2);
         cut(few, others(few));
         cluster.runFor(Duration.ofSeconds(10));
 
         assertThatThrownBy(() -> ask(few.getFirst(), new RevokeUser("ann")))
                 .hasMessageContaining("may serve the old rights");
+
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+        Throwable refusal = catchThrowable(() -> readAsAnn(holders.getFirst()));
+        KnownIssue.expectedToFail("not to be null", () -> assertThat(refusal).isNotNull());
     }
 
     /** Returns the two nodes outside the metadata group, which are a majority of the range's replicas. */

@@ -140,6 +140,7 @@ public final class RpcServer implements AutoCloseable {
                                             call,
                                             least,
                                             self.nodeId(),
+                                            executor,
                                             () -> manner.run(call, () -> Futures.attempt(() -> handler.apply(call))));
                                 },
                                 executor));
@@ -215,13 +216,15 @@ public final class RpcServer implements AutoCloseable {
         return handlerFor(caller, name).answerer.answer(caller, json, cargo, manner);
     }
 
-    /** Rights and the audit log go by the call inside. Its refusal is logged as a failure, but travels as a reply. */
+    /** Rights and the audit log go by the call inside. Its refusal is logged as a failure, but travels as a reply. Without the decider's word, the outcome is logged as unknown. */
     private CompletableFuture<Outcome> runOnce(Pass caller, RunOnce attempt) {
         CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-        Manner manner = (call, handler) -> call instanceof Directive<?>
+        Manner manner = (call, handler) -> call instanceof Directive<?> directive
                 ? directives
                         .run(attempt, handler)
                         .whenComplete(Futures.into(outcome))
+                        .exceptionallyCompose(failure ->
+                                CompletableFuture.failedFuture(directive.inDoubt(Futures.messageOf(failure))))
                         .thenApply(Outcome::replyOrThrow)
                 : Futures.failed(ErrorCode.ERR, attempt.kind() + " takes no permit");
         return handlerFor(caller, attempt.kind())

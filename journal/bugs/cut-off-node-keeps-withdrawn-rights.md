@@ -1,0 +1,13 @@
+# A node that is cut off keeps withdrawn rights
+
+**Found by** the authors of named users. It was a documented limit of 0.7.0.
+
+**How it showed.** Two nodes that were cut off with a range's majority served a revoked user for as long as the cut lasted, also after a restart.
+
+**Cause.** A node went by its last settings until it heard of newer ones.
+
+**Fix.** [Rights are a lease](../rights-as-a-lease.md) of 15 s. That entry has the cost, and what stays open.
+
+**A mixed cluster.** Nodes of 0.7.0 keep the bug. Upgraded ones renew only from the leader until every node runs 0.7.1.
+
+**Tests.** `UsersTest.nodesThatAreCutOffWithARangeStopServingARevokedUserAlsoAfterARestart` and the three after it; `python3 -m faults.users`.
