@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,16 @@ public interface Destination extends AutoCloseable {
      */
     default Optional<String> firstName(String folder, Predicate<String> wanted) {
         return listFirst(folder).stream().filter(wanted).findFirst();
+    }
+
+    /**
+     * The same where names count down without a gap. A store that reads only the start of a listing can then tell that
+     * the rest is out of order.
+     *
+     * @param preceding gives the name that would come just before this one
+     */
+    default Optional<String> firstName(String folder, Predicate<String> wanted, UnaryOperator<String> preceding) {
+        return firstName(folder, wanted);
     }
 
     /** Those that sort after this one, which need not exist. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -124,6 +125,18 @@ final class S3Destination implements Destination {
             findings.sortedFolders.add(folder);
         }
         return names.stream().findFirst();
+    }
+
+    @Override
+    public Optional<String> firstName(String folder, Predicate<String> wanted, UnaryOperator<String> preceding) {
+        Optional<String> first = firstName(folder, wanted);
+        if (first.isEmpty() || read(folder + "/" + preceding.apply(first.get()), 0, 1) == null) {
+            return first;
+        }
+        // Either that file came after the listing, or the store does not sort.
+        return firstName(folder, wanted)
+                .filter(name -> name.compareTo(preceding.apply(first.get())) <= 0)
+                .or(() -> list(folder).stream().filter(wanted).findFirst());
     }
 
     @Override

@@ -48,7 +48,10 @@ public final class CollectionLog implements Keyring.EarlierKeys {
     /** The highest number, or 0 if there is no log. */
     public long newestNumber() {
         return destination
-                .firstName(Layout.LOG, name -> numberOf(name) > 0)
+                .firstName(
+                        Layout.LOG,
+                        name -> numberOf(name) > 0,
+                        name -> nameOf(numberOf(name) + 1).substring(Layout.LOG.length() + 1))
                 .map(CollectionLog::numberOf)
                 .orElse(0L);
     }

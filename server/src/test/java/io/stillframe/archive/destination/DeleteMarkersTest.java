@@ -32,7 +32,10 @@ class DeleteMarkersTest {
 
             assertThat(new CollectionLog(destination).newestNumber()).isEqualTo(131);
 
+            // The third request is a read of the next entry.
             assertThat(store.requests)
+                    .hasSize(3)
+                    .filteredOn(request -> request.query().containsKey("prefix"))
                     .allSatisfy(request -> assertThat(
                                     Integer.parseInt(request.query().getOrDefault("max-keys", "1000")))
                             .isLessThan(32))

@@ -3,7 +3,6 @@ package io.stillframe.archive.destination;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -204,15 +204,20 @@ class S3StoresTest {
     }
 
     @Test
-    void theFirstNameIsFoundInAListingThatOnlyBeginsInOrder() {
-        for (int i = 1000; i < 1030; i++) {
-            store.objects.put("prod/records/" + i, new byte[0]);
+    void backupsGoOnInAStoreWhoseListingOnlyBeginsInOrder() {
+        History history = History.random(1, 50, 30);
+        Archive archive = new Archive(destination, null);
+        history.backUp(archive, History.full(1));
+        for (int from = 1; from < 10; from++) {
+            history.backUp(archive, History.incremental(from, from + 1));
         }
-        store.order = Comparator.comparing(name -> name.replace("1000", "2000"));
+        Set<String> copied = Set.copyOf(store.objects.keySet());
+        store.order =
+                Comparator.comparing((String name) -> !copied.contains(name)).thenComparing(name -> name);
 
-        KnownIssue.expectedToFail(
-                "1001",
-                () -> assertThat(destination.firstName("records", _ -> true)).contains("1000"));
+        history.backUp(archive, History.incremental(10, 20), History.incremental(20, 30));
+
+        assertThat(new Archive(destination, null).list()).hasSize(12);
     }
 
     @Test
