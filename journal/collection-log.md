@@ -76,8 +76,7 @@ then refused, and changed no file.
 
 - `backup delete --without-manifest` of 0.6.0 reads no manifest, and so can still remove a running job's files. The job then
   fails or, if it completed at that moment, its manifest is reported missing.
-- No bar stays for good. A frozen coordinator can publish a backup without any data after its deletion. That one is whole, and
-  is checked like any other.
+- No bar stays for good. A backup without any data [relies on its job's mark](bugs/frozen-coordinator-publishes-a-deleted-backup.md).
 
 ## Measured
 

@@ -18,7 +18,7 @@ leaves the announcement of an attempt that did not end, and a deleter that finds
 **Cost.** An empty file, for good, for each such deletion. Abandoned rounds get one only if they were being published. Each
 backup checks its files once more after its announcement: a read, two listings and a pass over its catalog.
 
-**Left.** Readers, deleters and coordinators of 0.5.0 behave as before. By reading only: the S3 client repeats a request by
-itself, so the first of two could be applied after the second was answered and the backup deleted.
+**Left.** Readers, deleters and coordinators of 0.5.0 behave as before.
+An upload that the S3 client repeats [brings no backup back](frozen-coordinator-publishes-a-deleted-backup.md) into a collection with a log.
 
 **Test.** `LatePublisherTest`, where the publisher or the deleter also dies after each of its next calls.

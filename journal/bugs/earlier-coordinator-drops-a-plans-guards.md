@@ -16,3 +16,4 @@ new term puts them back. A term that starts while a node may run 0.4.0 also mark
 **Cost.** A small row for each backup during an upgrade. The first term after it deletes them.
 
 **Left.** While an earlier release coordinates, it has neither guard, and a job that it planned has no collection's id.
+No later release can change what that coordinator does. It takes a node of 0.5.0 or earlier, so an upgrade from 0.6.0 or 0.7.0 has both guards throughout.

@@ -1,6 +1,6 @@
 # A locked backup without its manifest could be hidden
 
-**Found by** the tester of buckets, before 0.7.0 was released.
+**Fixed in 0.7.0.** **Found by** the tester of buckets, before 0.7.0 was released.
 
 **How it showed.** The bucket's own key hid a locked backup's manifest. `backup delete` then hid its other files.
 

@@ -25,6 +25,9 @@ too, so it is no longer taken. A standby that meets a doubtful backup waits, say
 **Left.** A backup that a coordinator of 0.5.0 completed while some node still ran 0.4.0 looks like any other of 0.5.0. Refusing all
 of those would lock away a sound release for the minutes of one upgrade.
 
+**No further fix is possible.** Take a cluster whose export dropped a key, and one that never had that key. They leave the same files, so no reader can
+supply the key, or refuse the first backup without refusing the second. Only a second reading tells them apart, and `backup verify` compares one where it exists.
+
 **Tests.** `ScheduleHoldTest.aChainThatRestsOnAFullWhichMayLackKeysGetsANewFull`,
 `anIncrementalByHandDoesNotBuildOnAFullWhichMayLackKeys`, those of `SafeDeletionTest` that name such a full, `EarlierReleasesTest` and
 `IncompleteBackupTest`.

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Completes one backup: checks its files, and stores its catalog, its manifest and then its entry in the log.
  *
- * @param inChain whether an incremental must have something to follow
+ * @param inChain whether it is a job's, which has left its mark, and as an incremental must have something to follow
  * @param base the full that this one was merged from, if it was
  */
 record Publisher(
@@ -73,6 +73,9 @@ record Publisher(
     /** Gives the manifest that won. The check here only spares the collection one that will never count. */
     private Manifest storeManifest(Manifest manifest, RandomGenerator random) {
         Snapshot before = allowing();
+        if (inChain && manifest.files() == 0) {
+            requireMark(manifest);
+        }
         Entry entry = before.entry();
         if (before.source() != Source.NO_LOG_YET) {
             return manifests.publish(manifest.inLog());
@@ -85,6 +88,17 @@ record Publisher(
             return manifests.publish(manifest.inLog());
         }
         return storeAsEarlierReleasesDo(manifest, random);
+    }
+
+    /**
+     * A backup without data has no file but its job's mark by which an erasure that has ended would show. One that has not
+     * ended is in the reading of the log before this, or takes the catalog. The mark also goes once the backup is complete.
+     */
+    private void requireMark(Manifest manifest) {
+        if (destination.readExpected(Layout.markOf(spec.id()), 0, 1) == null && manifests.find(spec.id()) == null) {
+            destination.deleteIfAllowed(List.of(manifest.catalog().file()));
+            throw deleted();
+        }
     }
 
     /**

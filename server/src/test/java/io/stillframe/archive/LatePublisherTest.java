@@ -11,6 +11,7 @@ import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RoundReplaced;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +57,57 @@ class LatePublisherTest {
                 archive.deletions().delete(Set.of(spec.id()), 1, Runnable::run);
             });
         }
+    }
+
+    @Test
+    void aDeletedBackupWithoutDataIsNotPublishedAgainByAFrozenCoordinator() {
+        BackupSpec spec = History.incremental(100, 150);
+        AtomicInteger left = new AtomicInteger(-1);
+        for (int call = 0; left.get() < 0; call++) {
+            MemoryDestination destination = new MemoryDestination();
+            Archive next = new Archive(destination.withoutFaults(), null);
+            history.backUp(next, History.full(100));
+            next.marks().mark(spec.id());
+            List<Piece> pieces = history.export(next, spec.id(), List.of());
+            left.set(call);
+            destination.beforeEachCall((_, _) -> {
+                if (left.getAndDecrement() == 0) {
+                    next.publishInChain(spec, List.of(), pieces, new Random(2));
+                    next.deletions().delete(Set.of(spec.id()), 1, Runnable::run);
+                }
+            });
+
+            tryTo(() -> publishing(spec).accept(new Archive(destination, null), pieces));
+
+            Archive reader = new Archive(destination.withoutFaults(), null);
+            long newest = left.get() < 0 ? 100 : 150;
+            assertThat(reader.chain(null).asOf()).as("frozen at call %d", call).isEqualTo(newest);
+            reader.reindex();
+            assertThat(reader.list().getLast().asOf())
+                    .as("frozen at call %d", call)
+                    .isEqualTo(newest);
+        }
+    }
+
+    @Test
+    void noUploadThatArrivesAgainAfterTheDeletionBringsABackupBack() {
+        MemoryDestination destination = new MemoryDestination();
+        Archive archive = new Archive(destination, null);
+        BackupSpec spec = History.incremental(100, 150);
+        history.backUp(archive, History.full(100), spec);
+        Map<String, byte[]> uploads = Map.copyOf(destination.files());
+        archive.deletions().delete(Set.of(spec.id()), 1, Runnable::run);
+
+        uploads.forEach((name, content) -> {
+            MemoryDestination later = new MemoryDestination();
+            later.files().putAll(destination.files());
+            later.files().putIfAbsent(name, content);
+            Archive reader = new Archive(later, null);
+            assertThat(reader.chain(null).asOf()).as(name).isEqualTo(100);
+            reader.reindex();
+            assertThat(reader.list()).as(name).hasSize(1);
+            assertThat(reader.contents().damaged()).as(name).isEmpty();
+        });
     }
 
     @Test
