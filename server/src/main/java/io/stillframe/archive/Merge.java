@@ -12,6 +12,7 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.protocol.Span;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One unfinished merge. Any thread, of any process, may merge any slice, also one that another is merging: the first
@@ -95,13 +97,13 @@ public final class Merge {
     /**
      * Lists the backup, once every slice has a receipt. It may be repeated or raced.
      *
+     * @param ranges those of its cluster; null to keep those of the full that it is merged from
      * @throws BackupRejected if it can never be complete. Its files have then been deleted
      */
-    public void complete(RandomGenerator random) {
+    public void complete(@Nullable RangeStarts ranges, RandomGenerator random) {
         try {
-
             requireGoingOn();
-            archive.publisher(spec(), false)
+            archive.publisher(spec(ranges != null ? ranges : archive.rangesOf(chain)), false)
                     .mergedFrom(chain.backups().getFirst())
                     .publish(this::forEachPiece, random);
         } catch (ArchiveException failure) {
@@ -159,7 +161,7 @@ public final class Merge {
     }
 
     /** What a full that the cluster exported at that time would say. */
-    private BackupSpec spec() {
+    private BackupSpec spec(RangeStarts ranges) {
         Keyring keys = merges.keys;
         Manifest base = chain.backups().getFirst();
         Manifest last = chain.backups().getLast();
@@ -169,7 +171,7 @@ public final class Merge {
                 .map(note -> note.open(last.id(), keys.keyOf(last)))
                 .toList();
         Configuration configuration = requireNonNull(archive.configurationOf(chain))
-                .withRanges(archive.rangesOf(chain))
+                .withRanges(ranges)
                 .withSoundPast(Configuration.hasSoundPast(base, keys));
         return new BackupSpec(id(), plan.clusterId(), Kind.FULL, 0, asOf(), restores, configuration);
     }

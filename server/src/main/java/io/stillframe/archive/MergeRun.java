@@ -47,7 +47,8 @@ public final class MergeRun {
         try {
             return runSlices(part, executor, readAheadBytes, random, onSlice);
         } catch (ArchiveException failed) {
-            if (!failed.mayPass()) {
+            // The parts share one hold, and the others may still be reading.
+            if (!failed.mayPass() && part.equals(Part.WHOLE)) {
                 merges.letGo(merge.plan());
             }
             throw failed;
@@ -73,7 +74,7 @@ public final class MergeRun {
         RuntimeException failed = failure.get();
         int left = failed == null ? merge.slicesLeft().size() : merge.slices();
         if (left == 0) {
-            merge.complete(random);
+            merge.complete(null, random);
         } else if (merge.isListed()) {
             merges.clearUp(merge.plan());
             return 0;

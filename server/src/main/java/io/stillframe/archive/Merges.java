@@ -156,7 +156,8 @@ public final class Merges {
             Inventory.requirePatience(attempts);
             String owner = requireMayMerge(clusterId);
             sweep(now);
-            Chain chain = soundChain(asked != null ? asked : interruptedAt(now), owner);
+            Long asOf = asked != null ? asked : interruptedAt(now);
+            Chain chain = asOf != null ? soundChain(asOf, owner) : newestChain(owner);
             Manifest base = chain.backups().getFirst();
             if (base.asOf() == chain.asOf()) {
                 return new Start(base.id(), base.clusterId(), base.asOf(), null);
@@ -357,6 +358,20 @@ public final class Merges {
         String owner = Objects.requireNonNullElse(clusterId, identity.owner());
         archive.ownership().requireMayWrite(owner);
         return owner;
+    }
+
+    /** Nothing may be built on a backup beyond the log. Its entry may be just about to come, so the caller tries again. */
+    private Chain newestChain(@Nullable String owner) {
+        Chain newest = archive.chain(null, owner);
+        Chain listed = soundChain(null, owner);
+        if (listed.asOf() < newest.asOf()) {
+            throw new ArchiveException(
+                    "the log lacks the newest backup, " + newest.ids().getLast() + ". Unless that is just being"
+                            + " completed, run `backup reindex`, or name an earlier moment with --as-of",
+                    true,
+                    null);
+        }
+        return listed;
     }
 
     /** A merged full would pass for sound, whatever doubt there was about its inputs. */

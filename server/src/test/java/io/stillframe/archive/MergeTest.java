@@ -177,6 +177,45 @@ class MergeTest {
         assertThat(archive.manifest(merge(merger, null)).asOf()).isEqualTo(400);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withoutATimeItTakesNoOlderMomentThanOneThatTheLogLacks(boolean listedMomentHasAFull) {
+        if (listedMomentHasAFull) {
+            merge(merger, null);
+        }
+        Set<String> copiedFirst = Set.copyOf(destination.files().keySet());
+        history.backUp(archive, History.incremental(300, 400));
+        destination.files().keySet().removeIf(name -> name.startsWith(Layout.LOG) && !copiedFirst.contains(name));
+        Archive copy = new Archive(destination, History.KEY);
+
+        assertThatThrownBy(() -> merge(copy, null))
+                .hasMessageContainingAll("inc-300-400", "backup reindex")
+                .matches(failure -> ((ArchiveException) failure).isRetryable());
+
+        copy.reindex();
+        assertThat(copy.manifest(merge(copy, null)).asOf()).isEqualTo(400);
+    }
+
+    @Test
+    void aPartThatFailsLeavesTheOtherPartsTheirInputs() {
+        Merge merge = begin(merger, 250L, 2).merge();
+        Map<String, byte[]> whole = Map.copyOf(destination.files());
+        filesOf("full-100").forEach(destination.files()::remove);
+        assertThatThrownBy(() -> run(merger, merge, new MergeRun.Part(1, 2))).hasMessageContaining("full-100");
+        whole.forEach((name, content) -> {
+            if (Layout.belongsTo("full-100", name)) {
+                destination.files().put(name, content);
+            }
+        });
+        history.backUp(archive, full(400));
+
+        assertThat(History.prune(archive, History.CLUSTER, 400)).isEmpty();
+
+        run(merger, merge, new MergeRun.Part(2, 2));
+        merge(merger, 250L, new MergeRun.Part(1, 2));
+        assertMergedOnce(250);
+    }
+
     @Test
     void aCompleteMergeThatMayNotClearUpIsNotTakenForInterrupted() {
         destination.beforeEachCall((operation, _) -> {

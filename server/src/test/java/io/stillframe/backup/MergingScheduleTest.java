@@ -86,7 +86,7 @@ class MergingScheduleTest extends ClusterFixture {
                 .map(Admin.RangeInfo::start)
                 .toList();
         assertThat(starts).contains(TestCluster.key(20));
-        KnownIssue.expectedToFail(split.toString(), () -> assertThat(starts).contains(split));
+        assertThat(starts).contains(split);
     }
 
     @Test

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * spread both the bytes and the source's ranges. The rest split off once the keys are open, which moves no data. Until
  * then they wait in a row, since a standby is promoted without its collection. See {@code journal/restore-speed.md}.
  */
-final class RestoreRanges {
+public final class RestoreRanges {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreRanges.class);
 
     /** Enough to keep each node's lanes busy, and to even out the end. */
@@ -77,7 +77,7 @@ final class RestoreRanges {
     }
 
     /** What a full backup saves. */
-    static RangeStarts startsIn(MetaLeader leader) {
+    public static RangeStarts startsIn(MetaLeader leader) {
         List<RangeStarts.Start> starts = leader.routes(Span.ALL).stream()
                 .map(route -> new RangeStarts.Start(
                         route.range().span().start(), route.range().pinned()))

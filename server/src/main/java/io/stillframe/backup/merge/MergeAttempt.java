@@ -2,6 +2,7 @@ package io.stillframe.backup.merge;
 
 import io.stillframe.archive.Merges;
 import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.jobs.RestoreRanges;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.tasks.Answer;
 import io.stillframe.backup.tasks.Crew;
@@ -9,14 +10,17 @@ import io.stillframe.backup.tasks.Spread;
 import io.stillframe.backup.tasks.Task;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Location;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Has a schedule's crew merge one full. All progress is in the collection, so the next attempt goes on where this one stops. */
 public final class MergeAttempt {
@@ -68,7 +72,8 @@ public final class MergeAttempt {
                     slicesDone++;
                     progress.accept(shareDone(plan));
                 })
-                .thenCompose(_ -> run(List.of(new Task.CompleteMerge(plan.id(), asOf)), JobRate.USUAL, (_, _) -> {}))
+                .thenCompose(_ -> run(
+                        List.of(new Task.CompleteMerge(plan.id(), asOf, packedRanges())), JobRate.USUAL, (_, _) -> {}))
                 .whenComplete((_, _) -> renewing.cancel());
     }
 
@@ -88,6 +93,12 @@ public final class MergeAttempt {
                 : term.archives()
                         .run(location, archive -> archive.merges().requireOf(clusterId, plan.id(), asOf))
                         .thenApply(_ -> plan);
+    }
+
+    private @Nullable Key packedRanges() {
+        return term.cluster().hasReached(Release.V0_7_1)
+                ? RestoreRanges.startsIn(term.leader()).pack()
+                : null;
     }
 
     private double shareDone(Answer.Planned plan) {

@@ -8,7 +8,9 @@ import io.stillframe.archive.ReadBack;
 import io.stillframe.archive.Sample;
 import io.stillframe.archive.SampleCheck;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Optional;
@@ -81,10 +83,10 @@ final class Performer {
                 MergeSlice slice = merge(id, asOf).slice(number, readAheadBytes, random);
                 yield new Steps(slice::advance, () -> slice.isDone() ? new Answer.Done() : null);
             }
-            case Task.CompleteMerge(String id, long asOf) -> {
+            case Task.CompleteMerge(String id, long asOf, Key ranges) -> {
                 // Whoever had the task before may have done it, and then the plan has gone.
                 if (!archive.merges().isListed(id, asOf)) {
-                    merge(id, asOf).complete(random);
+                    merge(id, asOf).complete(ranges == null ? null : RangeStarts.unpack(ranges), random);
                 }
                 yield Steps.ended(new Answer.Done());
             }

@@ -1,6 +1,7 @@
 package io.stillframe.backup.tasks;
 
 import io.stillframe.archive.Sample;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,8 @@ public sealed interface Task {
 
     record MergeSlice(String id, long asOf, int slice) implements Task {}
 
-    record CompleteMerge(String id, long asOf) implements Task {}
+    /** The cluster's ranges are packed, and null while some node runs version 0.7.0. */
+    record CompleteMerge(String id, long asOf, @Nullable Key ranges) implements Task {}
 
     /** Reads the sections that hold some of the span, as a restore would. */
     record ReadBack(String backupId, Span span) implements Task {}
