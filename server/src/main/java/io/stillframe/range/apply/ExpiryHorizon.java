@@ -2,11 +2,7 @@ package io.stillframe.range.apply;
 
 import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
-import io.stillframe.range.peer.PeerMessage;
-import io.stillframe.range.replica.LocalNode;
-import io.stillframe.range.replica.Messenger;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.storage.Store;
@@ -31,21 +27,17 @@ public final class ExpiryHorizon implements ExpiryGuard {
 
     private record Reach(Span span, long timestamp) {}
 
-    private final LocalNode node;
     private final ReplicaTable replicas;
     private final Store store;
-    private final Messenger messenger;
     private final Flusher flusher;
     private final Map<Replica, Reach> flushed = new ConcurrentHashMap<>();
     private final Map<Replica, Reach> flushing = new HashMap<>();
     private final Queue<Replica> unsealed = new ArrayDeque<>();
     private volatile boolean wanted;
 
-    public ExpiryHorizon(LocalNode node, ReplicaTable replicas, Store store, Messenger messenger, Flusher flusher) {
-        this.node = node;
+    public ExpiryHorizon(ReplicaTable replicas, Store store, Flusher flusher) {
         this.replicas = replicas;
         this.store = store;
-        this.messenger = messenger;
         this.flusher = flusher;
     }
 
@@ -72,7 +64,7 @@ public final class ExpiryHorizon implements ExpiryGuard {
             survey(store.gcThreshold());
         }
         for (int i = 0; i < SEALS_PER_TICK && !unsealed.isEmpty(); i++) {
-            seal(unsealed.remove(), store.gcThreshold());
+            unsealed.remove().askForSeal(store.gcThreshold());
         }
     }
 
@@ -102,15 +94,6 @@ public final class ExpiryHorizon implements ExpiryGuard {
     private void onFlushed(Replica replica, Reach reach) {
         if (flushing.remove(replica, reach)) {
             flushed.put(replica, reach);
-        }
-    }
-
-    private void seal(Replica replica, long timestamp) {
-        int leader = replica.isGone() ? RangeDescriptor.NO_NODE : replica.raft.leader();
-        if (leader == node.id()) {
-            replica.seal(timestamp);
-        } else if (leader != RangeDescriptor.NO_NODE) {
-            messenger.send(leader, new PeerMessage.SealRequest(replica.id, timestamp));
         }
     }
 }

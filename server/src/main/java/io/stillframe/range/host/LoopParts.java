@@ -123,7 +123,7 @@ final class LoopParts implements Replica.Events {
         baselines = new Baselines(node, shared.store, wal, writer, shared.room);
         LogHolds logHolds = new LogHolds(node, liveness, shared.room, baselines);
         flusher = new Flusher(node, replicas, shared.store, wal, scheduler, shared.room, logHolds);
-        expiryHorizon = new ExpiryHorizon(node, replicas, shared.store, messenger, flusher);
+        expiryHorizon = new ExpiryHorizon(replicas, shared.store, flusher);
         parcels = new Parcels(node, replicas, shared.store, liveness, flusher);
 
         EarlyProbes earlyProbes = new EarlyProbes(loop);
