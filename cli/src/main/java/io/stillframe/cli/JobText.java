@@ -14,7 +14,7 @@ final class JobText {
     /** The progress of an unfinished job, or the receipt of a finished one. */
     static String details(JobInfo job) {
         Table table = new Table()
-                .field("Job", job.job() + " (" + job.kind() + (job.dryRun() ? ", dry run)" : ")"))
+                .field("Job", job.job() + " (" + kindOf(job) + ")")
                 .field("State", job.state())
                 .field("Error", job.error())
                 .field(
@@ -47,12 +47,16 @@ final class JobText {
         return table.field("Elapsed", elapsed(job)).toString();
     }
 
+    private static String kindOf(JobInfo job) {
+        return job.kind() + (job.dryRun() ? ", dry run" : "");
+    }
+
     static String table(List<JobInfo> jobs) {
         Table table = new Table("JOB", "KIND", "STATE", "PROGRESS", "DATA", "STARTED", "COLLECTION", "NOTE");
         for (JobInfo job : jobs) {
             table.row(
                     job.job(),
-                    job.kind(),
+                    kindOf(job),
                     job.state(),
                     Text.percent(job.progress()),
                     Text.bytes(job.doneBytes()),

@@ -75,7 +75,7 @@ class ConsoleTest {
     }
 
     /** In one step, since the page replaces its elements as it refreshes. */
-    private static String text(ChromeDriver browser, String id) {
+    static String text(ChromeDriver browser, String id) {
         return (String) browser.executeScript("return document.getElementById(arguments[0]).textContent", id);
     }
 

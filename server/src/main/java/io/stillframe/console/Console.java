@@ -10,6 +10,7 @@ import io.stillframe.range.WriteTrace;
 import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -27,6 +28,9 @@ public final class Console implements AutoCloseable {
     private @Nullable Channel listener;
     private volatile @Nullable Cluster cluster;
     private volatile long lastScannedBytes;
+
+    /** Why the last call to the leader failed, which takes longer to find out than a page waits. Null if it did not. */
+    private volatile @Nullable String lastFailure;
 
     public Console(NettyEnvironment environment) {
         this.environment = environment;
@@ -85,11 +89,15 @@ public final class Console implements AutoCloseable {
         if (joined == null) {
             return Futures.failed(ErrorCode.UNAVAILABLE, "this node has not joined a cluster yet");
         }
+        CompletableFuture<R> answer = joined.callLeader(call);
+        answer.whenComplete((_, failure) -> lastFailure = failure == null ? null : Futures.messageOf(failure));
         // The timeout is not kept by the cluster's loop, which may be what is stuck.
-        return joined.callLeader(call)
+        return answer.copy()
                 .orTimeout(LEADER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> failure instanceof TimeoutException
-                        ? Futures.failed(ErrorCode.UNKNOWN, "the metadata leader did not answer in time")
+                        ? Futures.failed(
+                                ErrorCode.UNKNOWN,
+                                Objects.requireNonNullElse(lastFailure, "the metadata leader did not answer in time"))
                         : CompletableFuture.failedFuture(failure));
     }
 }

@@ -34,7 +34,7 @@ final class ConsoleCalls {
     }
 
     /**
-     * Recent jobs, newest first, and all schedules.
+     * All unfinished jobs and then the last that ended, each newest first, and all schedules.
      *
      * @param mappedJob the job whose progress the keyspace shows, if any is unfinished
      */

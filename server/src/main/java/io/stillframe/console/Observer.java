@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 final class Observer {
     private static final Duration SAMPLE_PERIOD = Duration.ofSeconds(2);
     private static final int SAMPLES_MAX = 450;
-    private static final int JOBS_SHOWN = 12;
+    private static final int ENDED_JOBS_SHOWN = 12;
 
     private final Cluster cluster;
     private final MetaLeader leader;
@@ -90,9 +90,12 @@ final class Observer {
     }
 
     private CompletableFuture<Overview> overview(State now) {
-        List<JobInfo> jobs = now.jobs().reversed().stream()
-                .sorted(Comparator.comparing(job -> job.state().isFinal()))
-                .limit(JOBS_SHOWN)
+        List<JobInfo> newestFirst = now.jobs().reversed();
+        List<JobInfo> jobs = Stream.concat(
+                        newestFirst.stream().filter(job -> !job.state().isFinal()),
+                        newestFirst.stream()
+                                .filter(job -> job.state().isFinal())
+                                .limit(ENDED_JOBS_SHOWN))
                 .toList();
         Long mapped = jobs.stream()
                 .filter(job ->

@@ -60,11 +60,12 @@ function drawNodes({ status, export_slots }) {
     "Write p99": (node) => millis(node.write_p99_micros),
     "Export slots": (node) => slots(node.exports.running, export_slots),
     Queued: (node) => count(node.exports.queued),
-    "Disk free": (node) => bytes(node.disk.free_bytes),
+    "Disk free": (node) => (node.live ? bytes(node.disk.free_bytes) : null),
   }));
 }
 
 function progress(job) {
+  if (job.lag_seconds != null) return `standby, ${duration(job.lag_seconds)} behind`;
   const percent = `${Math.floor(job.progress * 100)}%`;
   const bar = element("span", "bar");
   bar.style.setProperty("--done", percent);
@@ -74,7 +75,7 @@ function progress(job) {
 function drawBackups(backups) {
   fill("jobs", table(backups?.jobs ?? [], backups ? "No jobs yet." : ADMINS_ONLY, {
     Job: (job) => job.job,
-    Kind: (job) => job.kind,
+    Kind: (job) => (job.dry_run ? `${job.kind}, dry run` : job.kind),
     State: (job) => badge(job.state, job.state),
     Progress: progress,
     Done: (job) => bytes(job.done_bytes),

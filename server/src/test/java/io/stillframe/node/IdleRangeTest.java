@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +20,6 @@ class IdleRangeTest {
         cluster.runFor(Duration.ofMinutes(2));
 
         double shown = cluster.ranges().getFirst().requestsPerSecond();
-        String reason = "requests a second";
-        KnownIssue.expectedToFail(reason, () -> assertThat(shown).as(reason).isLessThan(1));
+        assertThat(shown).isLessThan(1);
     }
 }

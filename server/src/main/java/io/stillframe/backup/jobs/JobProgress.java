@@ -36,6 +36,9 @@ final class JobProgress {
         this.term = term;
         this.store = store;
         this.job = job;
+        if (job.kind().loadsKeys()) {
+            weigh();
+        }
         sample();
     }
 

@@ -168,6 +168,7 @@ final class RangeGauge {
                 && Objects.equals(old.splitKey(), now.splitKey())
                 && (now.splitKey() == null || old.bytes() == now.bytes())
                 && Math.abs(old.bytes() - now.bytes()) <= old.bytes() / 8
+                && (now.load() > 0 || old.load() == 0)
                 && Math.abs(old.load() - now.load()) <= 20 + old.load() / 4;
     }
 }
