@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,9 @@ public final class Deletions {
         this.eraser = eraser;
     }
 
-    /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. */
-    public List<String> prune(Retention retention, Evidence evidence) {
-        return new Pruner(holds, eraser, archive.merges().proofs()).prune(retention, evidence);
+    /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. {@code announce} is given ids before they go, and may throw to keep them. */
+    public List<String> prune(Retention retention, Evidence evidence, Consumer<List<String>> announce) {
+        return new Pruner(holds, eraser, archive.merges().proofs()).prune(retention, evidence, announce);
     }
 
     /** Deletes backups, unless another needs one of them or a reader holds one. It finishes an attempt that was interrupted. */
@@ -114,6 +115,15 @@ public final class Deletions {
     /** Deletes the files of backups whose deletion was cut short. */
     public void finishDeleting() {
         eraser.finishDeleting();
+    }
+
+    /** Once no plain backup is left in the cluster's encrypted collection, deletes the plain files of unfinished ones. */
+    public void deletePlainLeftovers(String clusterId) {
+        if (keys.givenId() != null
+                && archive.ownership().hasGivenKey()
+                && Ownership.mayDelete(inventory.head(), clusterId)) {
+            new PlainLeftovers(destination, eraser).delete(archive::contents);
+        }
     }
 
     /** Deletes a complete backup's files that its manifest does not name, and counts them. */

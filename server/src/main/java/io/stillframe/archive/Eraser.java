@@ -53,6 +53,12 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
      * wants those. The choice is made anew after every change of the collection.
      */
     List<String> delete(Scope scope, Evidence evidence, Function<View, Deletion> choice) {
+        return delete(scope, evidence, _ -> {}, choice);
+    }
+
+    /** The same, but {@code announce} is given the ids before they go, and may throw to keep them. */
+    List<String> delete(
+            Scope scope, Evidence evidence, Consumer<List<String>> announce, Function<View, Deletion> choice) {
         Set<String> deleted = new LinkedHashSet<>();
         Set<String> checked = new HashSet<>();
         Set<BackupSummary> withFiles = new HashSet<>();
@@ -90,6 +96,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
                 new DamageNotes(destination, inventory).requireNoneAmongHeirs(unchecked);
                 continue;
             }
+            announce.accept(batch);
             bar(view.snapshot(), batch);
             List<String> barred = eraseIfBarred(batch);
             deleted.addAll(barred);
@@ -196,7 +203,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
     }
 
     /** Not one that an earlier release has barred. */
-    private boolean hasManifestThatCounts(String id) {
+    boolean hasManifestThatCounts(String id) {
         return manifests.find(id) != null && destination.read(Layout.barOf(id), 0, 1) == null;
     }
 

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The marks that jobs leave in a collection as they start. The rules of {@link Archive} apply. */
 public final class Marks {
@@ -55,6 +56,10 @@ public final class Marks {
     }
 
     private byte[] mark() {
-        return ("key " + Objects.requireNonNullElse(keys.givenId(), "none") + "\n").getBytes(UTF_8);
+        return markOf(keys.givenId());
+    }
+
+    static byte[] markOf(@Nullable String keyId) {
+        return ("key " + Objects.requireNonNullElse(keyId, "none") + "\n").getBytes(UTF_8);
     }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -20,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  * go only once all of that has been read back. A merged full must also have been proved. See journal/safe-deletion.md.
  */
 record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
-    List<String> prune(Retention retention, Evidence evidence) {
+    List<String> prune(Retention retention, Evidence evidence, Consumer<List<String>> announce) {
         Map<String, Boolean> locked = new HashMap<>();
         Map<String, Boolean> trusted = new HashMap<>();
         return eraser.delete(
                 Scope.ALL,
                 evidence,
+                announce,
                 view -> choose(
                         view,
                         retention,

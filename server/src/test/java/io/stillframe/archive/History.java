@@ -135,7 +135,7 @@ public final class History {
 
     public static List<String> prune(Archive archive, Retention retention) {
         return archive.deletions()
-                .readingBackHere(Runnable::run, evidence -> archive.deletions().prune(retention, evidence));
+                .readingBackHere(Runnable::run, evidence -> archive.deletions().prune(retention, evidence, _ -> {}));
     }
 
     /** Gives the id of the full of that moment, or of the newest. */

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change of key, at any moment and with any answer lost, costs no moment. The retention is shorter than any pause. */
 class KeyChangeTest {
@@ -195,6 +197,42 @@ class KeyChangeTest {
 
     @Test
     void thePlainFilesOfARoundThatTheFirstKeyCutShortAreNamedAndCanBeDeleted() {
+        String round = cutARoundShortByTheFirstKey();
+
+        assertThat(with(newKey).verify(null, Runnable::run).withoutManifest()).contains(round);
+        assertThat(with(newKey).deletions().unfinished()).contains(round);
+        with(newKey).deletions().deleteUnfinished(round);
+
+        assertThat(destination.files().keySet()).noneMatch(name -> name.startsWith("data/" + round));
+        assertGoesOnWith(newKey);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void plainFilesOfAnUnfinishedRoundGoByThemselvesAfterThePlainBackups(boolean scheduled) {
+        String round = cutARoundShortByTheFirstKey();
+        History history = History.random(1, 100, 20);
+        history.export(with(newKey), "still-running", history.stateAt(100));
+        if (!scheduled) {
+            cluster.call(new ScheduleCalls.DropSchedule(1));
+            pass(30);
+        }
+        Set<String> plain = listing.list().stream()
+                .filter(backup -> !backup.encrypted())
+                .map(backup -> backup.id())
+                .collect(Collectors.toSet());
+        with(newKey).deletions().delete(plain, now(), Runnable::run);
+
+        if (!scheduled) {
+            cluster.completed(cluster.call(new JobCalls.CreateBackup(100, URI, newKey, false, JobCalls.NEWEST, false)));
+        }
+        pass(60);
+
+        assertThat(with(newKey).deletions().unfinished()).doesNotContain(round).contains("still-running");
+        assertThat(with(newKey).verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    private String cutARoundShortByTheFirstKey() {
         begin(null, true);
         cluster.load(20, 400);
         List<String> uploaded = new ArrayList<>();
@@ -206,14 +244,7 @@ class KeyChangeTest {
         });
         pass(60);
         assertThat(destination.files()).containsKey(uploaded.getFirst());
-        String round = Path.of(uploaded.getFirst()).getName(1).toString();
-
-        assertThat(with(newKey).verify(null, Runnable::run).withoutManifest()).contains(round);
-        assertThat(with(newKey).deletions().unfinished()).contains(round);
-        with(newKey).deletions().deleteUnfinished(round);
-
-        assertThat(destination.files().keySet()).noneMatch(name -> name.startsWith("data/" + round));
-        assertGoesOnWith(newKey);
+        return Path.of(uploaded.getFirst()).getName(1).toString();
     }
 
     @Test

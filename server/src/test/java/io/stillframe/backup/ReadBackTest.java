@@ -76,12 +76,16 @@ class ReadBackTest extends ClusterFixture {
         flipABitInEachFileOfTheBase();
         assertThat(archive.verify(null, Runnable::run).problems()).isNotEmpty();
 
-        assertThatThrownBy(() -> archive.deletions().prune(retention, evidence))
+        assertThatThrownBy(() -> archive.deletions().prune(retention, evidence, _ -> {}))
                 .hasMessageContaining("`backup verify`");
 
         flipABitInEachFileOfTheBase();
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
-        assertThat(archive.deletions().prune(retention, evidence)).containsExactly(older.id());
+        assertThatThrownBy(() -> archive.deletions().prune(retention, evidence, ids -> {
+                    throw new IllegalStateException("cannot log " + ids);
+                }))
+                .hasMessageContaining(older.id());
+        assertThat(archive.deletions().prune(retention, evidence, _ -> {})).containsExactly(older.id());
     }
 
     @Test

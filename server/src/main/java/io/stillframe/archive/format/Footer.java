@@ -28,6 +28,15 @@ public record Footer(byte[] salt, int indexRawBytes, boolean encrypted, boolean 
                 .array();
     }
 
+    /** False also for bytes that are no footer. */
+    public static boolean isOfPlainSection(byte[] tail) {
+        try {
+            return tail.length >= BYTES && !atEndOf(tail, "a file").encrypted();
+        } catch (ArchiveException _) {
+            return false;
+        }
+    }
+
     static Footer atEndOf(byte[] tail, String name) {
         ByteBuffer in = ByteBuffer.wrap(tail, tail.length - BYTES, BYTES);
         byte[] salt = new byte[SALT_BYTES];

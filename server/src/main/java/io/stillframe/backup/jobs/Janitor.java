@@ -107,7 +107,7 @@ final class Janitor {
     }
 
     /** Only the job's own row can say that none of its files is needed. A manifest may merely look absent. */
-    private static void sweep(Archive archive, Job job) {
+    private void sweep(Archive archive, Job job) {
         String collectionId = job.plan() instanceof BackupPlan plan ? plan.collectionId() : null;
         if (collectionId != null && !archive.marks().hasStarted(job.name())) {
             // Another collection may have been started under the bare mount point.
@@ -115,6 +115,10 @@ final class Janitor {
         }
         if (job.succeeds()) {
             archive.deletions().removeLeftovers(job.name());
+            if (job.order().schedule() == Order.BY_OPERATOR) {
+                // A schedule does this as it prunes, but the collection may have none.
+                archive.deletions().deletePlainLeftovers(term.cluster().clusterId());
+            }
         } else {
             archive.deletions().discard(job.name());
         }

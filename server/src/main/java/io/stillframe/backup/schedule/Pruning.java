@@ -3,6 +3,7 @@ package io.stillframe.backup.schedule;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.access.AuditEvent;
+import io.stillframe.access.AuditLog;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
 import io.stillframe.archive.Evidence;
@@ -24,8 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +121,7 @@ final class Pruning {
                                 .filter(abandoned::contains)
                                 .forEach(archive.deletions()::discard);
                     }
+                    archive.deletions().deletePlainLeftovers(clusterId);
                     // Without pruning a collection grows for ever.
                     Contents contents = schedule.keepNanos() > 0
                             ? archive.contents()
@@ -162,20 +166,28 @@ final class Pruning {
 
     /** Runs on a worker. A pass that fails may have deleted some. */
     private void prune(Schedule schedule, Archive archive, Retention retention, Evidence evidence) {
+        AuditLog log = term.cluster().auditLog();
         try {
-            List<String> ids = archive.deletions().prune(retention, evidence);
-            ids.stream().gather(Gatherers.windowFixed(IDS_PER_EVENT)).forEach(some -> audit(schedule, some, null));
+            List<String> ids = archive.deletions()
+                    .prune(
+                            retention,
+                            evidence,
+                            chosen -> eventsOf(schedule, chosen).map(log::save).forEach(CompletableFuture::join));
+            eventsOf(schedule, ids).forEach(start -> log.record(start.ended(null)));
         } catch (RuntimeException failure) {
-            audit(schedule, List.of(), failure);
+            log.record(eventOf(schedule, List.of()).ended(failure));
             throw failure;
         }
     }
 
-    private void audit(Schedule schedule, List<String> ids, @Nullable Throwable failure) {
+    private Stream<AuditEvent> eventsOf(Schedule schedule, List<String> ids) {
+        return ids.stream().gather(Gatherers.windowFixed(IDS_PER_EVENT)).map(some -> eventOf(schedule, some));
+    }
+
+    private AuditEvent eventOf(Schedule schedule, List<String> ids) {
         String node = "node " + term.cluster().nodeId();
-        AuditEvent deletion = AuditEvent.deletion(
+        return AuditEvent.deletion(
                 "schedule:" + schedule.id(), node, schedule.location().uri(), ids);
-        term.cluster().auditLog().record(deletion.ended(failure));
     }
 
     private void note(long id, Findings findings) {
