@@ -1,0 +1,1 @@
+"""Named users' rights and the audit log, while nodes fail."""
