@@ -126,7 +126,7 @@ final class Services implements AgentConfig.Host {
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
         ranges.watchFullDisks(frontDoor::hasFullDisk);
         replicas.courier().serveHereWith(frontDoor::serve);
-        server.onPeerFrame(replicas::receive).onRequest(frontDoor::serve);
+        server.onPeerFrame(replicas::receive).findRoutesWith(ranges::route).onRequest(frontDoor::serve);
         agent.reportWarnings(files::warnings);
         agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
         dateLastDoubt(loop);

@@ -253,6 +253,7 @@ final class ModelCluster {
                 (_, method, with) ->
                         method.getName().equals("newRandom") ? new Random(id) : Proxies.forward(process, method, with));
         RpcServer server = new RpcServer(environment, new Identity(id))
+                .findRoutesWith(this::routeOf)
                 .onRequest((request, reply) -> {
                     received.add(request);
                     interceptor.serve(id, request, reply);

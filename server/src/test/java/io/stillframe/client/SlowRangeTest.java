@@ -2,7 +2,6 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -71,9 +70,7 @@ class SlowRangeTest extends ModelTestBase {
                 .map(other -> Futures.codeOf(other.exceptionNow()))
                 .toList();
         assertThat(refusals).isSubsetOf(ErrorCode.OVERLOADED);
-        KnownIssue.expectedToFail(
-                "refusals for the other range",
-                () -> assertThat(refusals).as("refusals for the other range").isEmpty());
+        assertThat(refusals).as("refusals for the other range").isEmpty();
     }
 
     private void serveSlowlyBeforeM(int node, Request request, Consumer<Response> reply) {

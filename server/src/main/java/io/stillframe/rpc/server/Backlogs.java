@@ -22,6 +22,8 @@ final class Backlogs {
     /** A write is in its log entry, in the log's next batch, and in a frame for each follower. */
     private static final int COPIES_OF_A_WRITE = 4;
 
+    final RangeReserve reserve;
+
     private final Backlog reads;
     private final Backlog smallWrites;
     private final Backlog largeRequests;
@@ -68,6 +70,8 @@ final class Backlogs {
         long fifth = Math.ceilDiv(requests.limitBytes(), 5);
         reads = new Backlog(requests.branch("reads", fifth));
         smallWrites = new Backlog(requests.branch("writes", 2 * fifth));
+        reserve = new RangeReserve(
+                requests.branch("reserve for writes", Math.min(Math.ceilDiv(fifth, 4), RangeReserve.BYTES_MAX)));
         largeRequests = new Backlog(requests.branch("large requests", 2 * fifth));
         outcomes = new Backlog(requests.branch("outcomes of transactions", Math.ceilDiv(fifth, 2)));
         inquiries = new Backlog(requests.branch("inquiries about transactions", Math.ceilDiv(fifth, 4)));

@@ -15,8 +15,10 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
 import io.stillframe.protocol.RunOnce;
 import io.stillframe.protocol.RunOnce.Outcome;
 import io.stillframe.protocol.StillframeException;
@@ -59,6 +61,8 @@ public final class RpcServer implements AutoCloseable {
 
     /** Reads the connections that bring cargo, so that no client's request waits behind it. */
     final Loop cargoLoop;
+
+    volatile Function<Key, @Nullable Route> routes = _ -> null;
 
     private final ServerNetwork network;
     private final Directives directives;
@@ -105,6 +109,12 @@ public final class RpcServer implements AutoCloseable {
     /** The handler gets only valid requests that the caller's rights allow, and answers each exactly once. */
     public RpcServer onRequest(BiConsumer<Request, Consumer<Response>> handler) {
         requestHandler = handler;
+        return this;
+    }
+
+    /** Says how to find a key's range, so that one range's backlog does not keep out the writes of others. */
+    public RpcServer findRoutesWith(Function<Key, @Nullable Route> finder) {
+        routes = finder;
         return this;
     }
 

@@ -13,6 +13,7 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Route;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Validation;
 import io.stillframe.rpc.FrameKind;
@@ -235,9 +236,10 @@ final class ServerConnection implements Network.Receiver {
         }
         Backlog.Part backlog = backlogs.of(request, size);
         long cost = Backlogs.footprint(request, size);
-        if (admit(id, backlog, cost)) {
+        Runnable finish = admitCaller(id) ? findRoomOrReserve(id, request, backlog, cost) : null;
+        if (finish != null) {
             Consumer<Response> reply = response -> responder.execute(() -> {
-                backlog.finish(cost);
+                finish.run();
                 respond(id, response);
             });
             boolean isRead = request instanceof Request.Get || request instanceof Request.Scan;
@@ -351,6 +353,20 @@ final class ServerConnection implements Network.Receiver {
             respondOrClose(id, new Response.Failure(ErrorCode.UNAVAILABLE, refusal));
         }
         return refusal == null;
+    }
+
+    /** Returns what gives the room back, or null once it has refused the request. */
+    private @Nullable Runnable findRoomOrReserve(long id, Request request, Backlog.Part backlog, long cost) {
+        if (backlog.tryAdmit(cost)) {
+            return () -> backlog.finish(cost);
+        }
+        RangeReserve reserve = server.backlogs.reserve;
+        Route route = backlog == backlogs.smallWrites ? server.routes.apply(request.routingKey()) : null;
+        if (route != null && reserve.tryAdmit(route.range().id(), cost)) {
+            return () -> reserve.finish(route.range().id(), cost);
+        }
+        respondOrClose(id, backlog.refusal());
+        return null;
     }
 
     private boolean findRoom(long id, Backlog.Part backlog, long cost) {
