@@ -13,8 +13,9 @@ model, after a stall of 10 s, refusals began 2.0 s after the nodes' return. They
 
 The first run's generator was 0.4.0's, and its errors were not kept by window and kind. So its own may also have been timeouts of requests from the outage.
 
-**Not changed.** The nodes are working at their limit, so some request has to wait or be refused. Newest first would break the order of a key's writes, and
-refusing the old ones would fail requests that can still succeed. A client with a shorter timeout, or less outstanding, builds a smaller backlog. The fault test's
-check is as strict as it was, so a starved machine can fail it again.
+**Fix.** After a stall, a window counts its node as keeping up whenever the client's backlog reaches a new low. So new requests wait.
+Newest first would break the order of a key's writes, and refusing the old ones would fail requests that can still succeed.
 
-**Test.** `OverloadTest.newRequestsAreNotRefusedWhileTheBacklogOfAnOutageIsWorkedOff` is expected to fail.
+**Test.** `OverloadTest.newRequestsAreNotRefusedWhileTheBacklogOfAnOutageIsWorkedOff`. The run on real nodes was not repeated.
+
+**Left.** Nodes that restart too cold to gain on the backlog within 2 s still count as overloaded.

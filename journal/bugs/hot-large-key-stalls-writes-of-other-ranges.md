@@ -16,9 +16,11 @@ leads, so the client took both for one range. While a range's own backlog waits,
 
 **Tests.** `SlowRangeTest`.
 
-**What remains.** The node's own limit on waiting writes is for all its ranges. In that run about 1% of the other range's writes
-got `OVERLOADED` from it. `SlowRangeTest` has a test of that, which is expected to fail. A cure needs a limit for each range at the
-node, and a refusal that tells the client to slow down for that range alone.
+**At the node.** Its own limit on waiting writes is for all its ranges. In that run about 1% of the other range's writes got
+`OVERLOADED` from it. Now a small write that finds it full may use its range's part of a reserve (`RangeReserve`). Only
+`SlowRangeTest` has shown that, against model ranges.
+
+**What remains.** Eight slow ranges can fill the reserve.
 Sixteen slow ranges can still fill a window, or two once the node has been behind for a while.
 
 **Cost.** Up to 16 more requests in flight for each range, a lookup in a small map for each request, and those questions.

@@ -17,8 +17,8 @@ final class TransactionBacklog {
     private static final long PERIOD_NANOS_MIN = Duration.ofMillis(500).toNanos();
     private static final int PERIODS = 3;
 
-    /** A write needs this share of its timeout once it is sent, which leaves time for a failover. It may wait for the rest. */
-    private static final int RESERVE_ONE_IN = 4;
+    /** A write needs this share of its timeout once it is sent, for a failover or a flood. It may wait for the rest. */
+    private static final int RESERVE_ONE_IN = 2;
 
     private final Loop loop;
     private final long waitNanosMax;

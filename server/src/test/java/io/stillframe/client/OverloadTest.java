@@ -281,7 +281,7 @@ class OverloadTest extends ModelTestBase {
     @Test
     void transactionsThatFallBehindButCanEndInTimeAreNotRefused() {
         answerAfter(Duration.ofMillis(33));
-        offerTransactionsAndPutsOfOneKey(20);
+        offerTransactionsAndPutsOfOneKey(11);
         answerAfter(Duration.ofMillis(10));
         offerTransactionsAndPutsOfOneKey(15);
 
