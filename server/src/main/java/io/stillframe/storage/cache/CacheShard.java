@@ -11,15 +11,22 @@ import io.stillframe.storage.row.Row;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One part of the {@link LatestCache}. Entries are appended to a ring of bytes, overwriting the oldest, and found
  * through an array of longs, both outside the heap, and taken from the system only as they fill. An entry read near the end of its life, in
  * the ring or in its set, is appended again. Lookups take no lock: they copy, and then check that nothing changed meanwhile.
+ * An entry can stay for months, so it has a checksum. One that fails it is dropped, and the key is read from the disk.
  */
 final class CacheShard {
+    private static final Logger LOG = LoggerFactory.getLogger(CacheShard.class);
+
     /** The index is made of sets, each eight slots, the size of a cache line. */
     private static final int SET_LONGS = 8;
 
@@ -30,11 +37,12 @@ final class CacheShard {
 
     private static final int ALIGNMENT = 8;
 
-    /** An entry is its key's length, its {@linkplain Row shape}, its timestamp, the key, the value and any deadline. */
+    /** An entry is its key's length, its {@linkplain Row shape}, its timestamp, a checksum, the key, the value and any deadline. */
     private static final int SHAPE_OFFSET = 4;
 
     private static final int TIMESTAMP_OFFSET = 8;
-    private static final int HEADER_BYTES = 16;
+    private static final int CHECKSUM_OFFSET = 16;
+    private static final int HEADER_BYTES = 20;
 
     private static final int ENTRY_BYTES_MAX = 16 << 10;
     private static final int READ_ATTEMPTS = 32;
@@ -54,10 +62,14 @@ final class CacheShard {
     private final AtomicLong changes = new AtomicLong();
 
     CacheShard(int bytes) {
+        this(bytes, NativeMemory::zeroed);
+    }
+
+    CacheShard(int bytes, LongFunction<MemorySegment> zeroed) {
         sets = Math.max(1, bytes / (RING_BYTES_PER_SET + SET_LONGS * Long.BYTES));
         ringBytes = sets * RING_BYTES_PER_SET;
-        index = NativeMemory.zeroed((long) sets * SET_LONGS * Long.BYTES);
-        ring = NativeMemory.zeroed(ringBytes);
+        index = zeroed.apply((long) sets * SET_LONGS * Long.BYTES);
+        ring = zeroed.apply(ringBytes);
     }
 
     /** Null if the key is not here, or if the shard was too busy to tell. */
@@ -70,7 +82,7 @@ final class CacheShard {
                 return null;
             }
             long position = position(slot);
-            Version version = copyOut(key, offset(position), stamp);
+            Version version = copyOut(key, slot, offset(position), stamp);
             if (version != null) {
                 if (tail - position > ringBytes - ringBytes / 4 || oldestSlot(hash) == slot) {
                     renew(slot, version, hash, stamp);
@@ -184,21 +196,50 @@ final class CacheShard {
                         < 0;
     }
 
-    /** Null if the shard has changed since the stamp. */
-    private @Nullable Version copyOut(Key key, int offset, long stamp) {
+    /** Null if the shard has changed since the stamp, or the entry is damaged. */
+    private @Nullable Version copyOut(Key key, int slot, int offset, long stamp) {
         if (!lock.validate(stamp)) {
             return null;
         }
         int shape = ring.get(JAVA_INT, offset + SHAPE_OFFSET);
         long timestamp = ring.get(JAVA_LONG, offset + TIMESTAMP_OFFSET);
+        int checksum = ring.get(JAVA_INT, offset + CHECKSUM_OFFSET);
         if (!lock.validate(stamp)) {
             return null;
         }
         int start = offset + HEADER_BYTES + key.length();
         int length = Row.valueLengthOf(shape);
+        if (length > ringBytes - start - (Row.hasDeadline(shape) ? Long.BYTES : 0) || length < -1) {
+            drop(slot, stamp);
+            return null;
+        }
         long expires = Row.hasDeadline(shape) ? ring.get(JAVA_LONG_UNALIGNED, start + length) : Version.NEVER;
         byte[] value = length < 0 ? null : copy(start, length);
+        if (checksum != checksumOf(key, shape, timestamp, value, expires)) {
+            drop(slot, stamp);
+            return null;
+        }
         return lock.validate(stamp) ? new Version(key, timestamp, value, expires) : null;
+    }
+
+    /** Does nothing if the shard has changed since the stamp. */
+    private void drop(int slot, long readStamp) {
+        long stamp = lock.tryConvertToWriteLock(readStamp);
+        if (stamp != 0) {
+            index.setAtIndex(JAVA_LONG, slot, 0);
+            lock.unlockWrite(stamp);
+            LOG.warn(
+                    "A cached value has changed in memory, and is read from the disk again. Check this machine's memory");
+        }
+    }
+
+    private static int checksumOf(Key key, int shape, long timestamp, byte @Nullable [] value, long expires) {
+        CRC32C crc = new CRC32C();
+        crc.update(key.bytes());
+        if (value != null) {
+            crc.update(value);
+        }
+        return (((int) crc.getValue() * 31 + shape) * 31 + Long.hashCode(timestamp)) * 31 + Long.hashCode(expires);
     }
 
     private void append(int slot, Version version, long hash) {
@@ -221,6 +262,10 @@ final class CacheShard {
         ring.set(JAVA_INT, offset, key.length);
         ring.set(JAVA_INT, offset + SHAPE_OFFSET, Row.shapeOf(version));
         ring.set(JAVA_LONG, offset + TIMESTAMP_OFFSET, version.timestamp());
+        ring.set(
+                JAVA_INT,
+                offset + CHECKSUM_OFFSET,
+                checksumOf(version.key(), Row.shapeOf(version), version.timestamp(), value, version.expires()));
         MemorySegment.copy(key, 0, ring, JAVA_BYTE, offset + HEADER_BYTES, key.length);
         if (value != null) {
             MemorySegment.copy(value, 0, ring, JAVA_BYTE, offset + HEADER_BYTES + key.length, value.length);
