@@ -20,9 +20,26 @@ then, it left a sound log that this release called damaged. Until the cluster's 
 
 **Tests.** `EveryFileTest` deletes, flips and clones each file of real directories. Also `WalTest` and `OldDiskTest`.
 
-**Left.** Damage that takes both the log's end and `synced-to` goes unnoticed on a lone node, like a whole disk that is rolled back
-across a reboot.
-
 **Cost.** One more rename and sync for each segment, on the thread that prepares files. A cluster of one node syncs twice for
 each batch, one after the other. A node whose disk is rolled back
 without a reboot is always rebuilt, even if nothing acknowledged was lost.
+
+## The note was lost with the end
+
+**Found by** reading, and then shown on a lone node of 0.7.0. Its log's end was wiped and `synced-to` deleted across a reboot, and it served an overwritten value.
+
+**Cause.** A crash could tear the file, and a log need not have one. So a missing or unreadable file proved nothing.
+
+**Fix.** Every start writes the file anew, by a rename. It holds two notes, written in turn, each after its batch is synced. A crash can
+tear only one, and then the log goes on beyond the other. Any other state is damage, once the identity shows that no earlier release can have run.
+
+**In a mixed cluster** the old rule holds. Release 0.7.0 reads the first note, which has its old place and form.
+
+**A wrong guess.** One note for each batch seemed enough. The test showed that the first batch after a start could still vanish with its note, since the other
+note was older than the batch's start.
+
+**Tests.** `WalTest.aLostEndIsNoticedThoughItsNoteIsLostToo` and `aNoteThatIsTornAsItIsWrittenIsNoDamage`.
+
+**Cost.** Two more syncs at a start. A node that loses only `synced-to` now counts as damaged, since it cannot tell whether it lost more.
+
+**No fix is possible** if both files go back to an earlier, sound state. That is [a disk that was rolled back](rollback-without-a-witness.md).

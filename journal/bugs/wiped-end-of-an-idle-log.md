@@ -14,8 +14,11 @@ by the checks for [old disks](../old-disks.md).
 
 **An option that lost.** A second empty batch would pass the scenario, whose damage is short, but would lie in the same sector.
 
-**Left.** A log that stops before it falls idle has no such note of its last batches, unless it is an only copy. A note for every
-batch would double the syncs.
+**Second fix.** A busy log never fell idle, and so wrote no note. Now every log that is written notes its end once a second.
+`WalTest.aLogThatNeverFallsIdleNotesItsEndToo` shows it. [The note's own loss](lost-log-is-taken-for-a-new-one.md) is noticed too.
 
-**Cost.** At most one more sync a second, on the thread that writes batches. It was not timed. A node whose idle log loses its end is
-now always rebuilt.
+**Open.** A log that is not an only copy has no note of its last second. If a power cut is followed by damage to just that end, the node takes it for
+a torn write. It is then an old disk, which its peers notice, so a write is lost only if this happens on a majority at once.
+A note for every batch would close that. We did not try it: it puts a second sync into every write of every cluster.
+
+**Cost.** One more sync a second, on the thread that writes batches. It was not timed. A node whose log loses an end that was noted is always rebuilt.

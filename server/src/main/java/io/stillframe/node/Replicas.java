@@ -67,7 +67,10 @@ record Replicas(
         if (identity.replicasToCreate()) {
             return Wal.Past.MAYBE_NEW;
         }
-        return identity.format() < Identity.FORMAT_OF_V07 ? Wal.Past.ANY_RELEASE : Wal.Past.THIS_RELEASE;
+        if (identity.format() < Identity.FORMAT_OF_V07) {
+            return Wal.Past.ANY_RELEASE;
+        }
+        return identity.format() < Identity.FORMAT_AFTER_UPGRADE ? Wal.Past.SINCE_V07 : Wal.Past.THIS_RELEASE;
     }
 
     private static Replicas start(

@@ -13,7 +13,7 @@ final class GroupCommit {
 
     /**
      * Damage to the very last batch looks like a torn write, so a log that falls idle ends with an empty batch. One bad
-     * sector can take both, so the empty batch's location also goes into {@link SyncedEnd}.
+     * sector can take both, so the empty batch's location also goes into {@link SyncedEnd}. A busy log notes one as often.
      */
     private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
 
@@ -155,13 +155,13 @@ final class GroupCommit {
         pendingLocation += bytes;
         long end = pendingLocation;
         boolean recordEnd = recordingEnd;
-        boolean recordStart = confirmationDue && records.isEmpty();
+        boolean recordStart = confirmationDue;
         confirmationDue = false;
         LogSegment segment = segments.forBatch(location, bytes);
         threads.write(() -> {
             segment.write(buffer.fill(records, bytes), location, batchChanges, batchKeptFrom);
             if (recordEnd) {
-                syncedEnd.moveTo(end);
+                syncedEnd.enclose(location, end);
             } else if (recordStart) {
                 syncedEnd.moveTo(location);
             }

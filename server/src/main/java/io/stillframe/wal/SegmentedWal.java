@@ -44,11 +44,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         SegmentFiles files = new SegmentFiles(directory, environment.newRandom(), options);
         Replay replay = new Replay();
         Recovery.Result recovered = new Recovery(files, replay).run(past);
-        SyncedEnd syncedEnd = new SyncedEnd(directory);
-        syncedEnd.requireReached(recovered.end());
+        SyncedEnd.requireReached(directory, recovered.end(), past);
         for (LogIndex index : replay.indexes.values()) {
             index.requireNoGaps();
         }
+        SyncedEnd syncedEnd = new SyncedEnd(directory, recovered.end());
         Recovery.Result found = withNewSegment(recovered, files.prepare(options.segmentBytesMin()));
 
         witnesses = replay.witnesses;

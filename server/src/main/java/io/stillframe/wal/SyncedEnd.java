@@ -2,46 +2,87 @@ package io.stillframe.wal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A file that says how far the log was synced. A log whose end was wiped looks like one whose last write was torn, and
  * where no peer has the entries, only this tells them apart. Each move costs a sync.
+ *
+ * <p>Its two notes are written in turn, each after a batch is on disk. So a crash can tear only one, and then the log
+ * goes on beyond the other. Anything else is damage.
  */
 final class SyncedEnd {
     private static final String NAME = "synced-to";
+    private static final String DRAFT = NAME + ".new";
     private static final int FORMAT_VERSION = 1;
     private static final int BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
+    private static final long UNREADABLE = -1;
 
-    private final LogDirectory directory;
-    private LogDirectory.@Nullable File file;
+    /** In a sector of its own. Up to release 0.7.0, the file has only the first note. */
+    private static final int SECOND_OFFSET = 512;
 
-    SyncedEnd(LogDirectory directory) {
-        this.directory = directory;
+    private final LogDirectory.File file;
+    private int nextOffset;
+    private long noted;
+
+    /** Blocks. The log must be on disk up to {@code end}. */
+    SyncedEnd(LogDirectory directory, long end) throws IOException {
+        LogDirectory.File draft = directory.open(DRAFT);
+        ByteBuffer both = ByteBuffer.allocate(SECOND_OFFSET + BYTES);
+        draft.write(
+                0, both.put(note(end)).position(SECOND_OFFSET).put(note(end)).flip());
+        draft.sync();
+        draft.close();
+        directory.rename(DRAFT, NAME);
+        directory.sync();
+        file = directory.open(NAME);
     }
 
-    /** A file that is missing or torn proves nothing. */
-    void requireReached(long end) throws IOException {
-        if (!directory.list().contains(NAME)) {
-            return;
+    /** Earlier releases may leave the file missing or torn, so after them that proves nothing. */
+    static void requireReached(LogDirectory directory, long end, Wal.Past past) throws IOException {
+        long first = UNREADABLE;
+        long second = UNREADABLE;
+        if (directory.list().contains(NAME)) {
+            LogDirectory.File found = directory.open(NAME);
+            first = read(found, 0);
+            second = read(found, SECOND_OFFSET);
+            found.close();
         }
-        LogDirectory.File found = directory.open(NAME);
-        ByteBuffer bytes = found.read(0, BYTES);
-        found.close();
-        long synced = Checksums.trailerMatches(bytes, BYTES) && bytes.getInt() == FORMAT_VERSION ? bytes.getLong() : 0;
+        long synced = Math.max(first, second);
         if (end < synced) {
             throw new DamagedLogException("it ends at byte " + end + ", and had been synced up to " + synced);
         }
+        boolean mayBeTorn = synced != UNREADABLE && end > synced;
+        if (past == Wal.Past.THIS_RELEASE && Math.min(first, second) == UNREADABLE && !mayBeTorn) {
+            throw new DamagedLogException(NAME + " is missing or unreadable, so the log may have lost its end");
+        }
     }
 
-    /** Blocks. Call it once the log is on disk up to there. */
+    /** Blocks. Call it after a new batch has been synced, which begins or ends there. */
     void moveTo(long end) throws IOException {
-        if (file == null) {
-            file = directory.open(NAME);
-            directory.sync();
-        }
-        ByteBuffer bytes = ByteBuffer.allocate(BYTES).putInt(FORMAT_VERSION).putLong(end);
-        file.write(0, Checksums.putTrailer(bytes).flip());
+        file.write(nextOffset, note(end));
         file.sync();
+        nextOffset = SECOND_OFFSET - nextOffset;
+        noted = end;
+    }
+
+    /** Leaves a note at each end of a new batch, so that its loss shows even if the newer note is lost with it. */
+    void enclose(long start, long end) throws IOException {
+        if (noted != start) {
+            moveTo(start);
+        }
+        moveTo(end);
+    }
+
+    private static ByteBuffer note(long end) {
+        return Checksums.putTrailer(
+                        ByteBuffer.allocate(BYTES).putInt(FORMAT_VERSION).putLong(end))
+                .flip();
+    }
+
+    private static long read(LogDirectory.File file, int offset) throws IOException {
+        ByteBuffer bytes = file.read(offset, BYTES);
+        return Checksums.trailerMatches(bytes, BYTES) && bytes.getInt() == FORMAT_VERSION
+                ? bytes.getLong()
+                : UNREADABLE;
     }
 }

@@ -20,6 +20,9 @@ public interface Wal extends AutoCloseable {
         /** Release 0.5.0 may have run since this one, and deleted an unused segment without moving the end mark. */
         ANY_RELEASE,
 
+        /** Release 0.7.0 may have run since this one. It does not always leave a note of the log's end. */
+        SINCE_V07,
+
         THIS_RELEASE
     }
 

@@ -197,6 +197,70 @@ class WalTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "emptied", "wiped", "newest note wiped"})
+    void aLostEndIsNoticedThoughItsNoteIsLostToo(String fate) throws IOException {
+        open(folder.mount(), SMALL);
+        wal.setOnlyCopy(true);
+        for (int i = 0; i < 4; i++) {
+            SimFolder before = folder.copy();
+            append(1, 100);
+
+            before.files().remove("synced-to");
+            if (fate.endsWith("wiped")) {
+                before.files().put("synced-to", folder.copy().files().get("synced-to"));
+                wipeNote(before, i + 1);
+            }
+            if (fate.equals("wiped")) {
+                wipeNote(before, i + 2);
+            } else if (fate.equals("emptied")) {
+                before.mount().open("synced-to").close();
+            }
+            assertThatThrownBy(() -> open(before.mount(), SMALL, Wal.Past.THIS_RELEASE))
+                    .hasMessageContaining("synced-to is missing or unreadable");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aNoteThatIsTornAsItIsWrittenIsNoDamage(int batches) throws IOException {
+        open(folder.mount(), SMALL);
+        wal.setOnlyCopy(true);
+        for (int i = 0; i < batches; i++) {
+            append(1, 100);
+        }
+        process.kill();
+        wipeNote(folder, batches);
+
+        open(folder.mount(), SMALL, Wal.Past.THIS_RELEASE);
+
+        assertThat(wal.log(1).lastIndex()).isEqualTo(batches);
+    }
+
+    @Test
+    void aLogThatNeverFallsIdleNotesItsEndToo() throws IOException {
+        open(folder.mount(), SMALL);
+        SimFolder before = folder.copy();
+        appendForEver();
+        simulator.runFor(Duration.ofMillis(1500));
+        process.kill();
+
+        before.files().compute("synced-to", (name, _) -> folder.copy().files().get(name));
+        assertThatThrownBy(() -> open(before.mount(), SMALL)).hasMessageContaining("had been synced up to");
+    }
+
+    private void appendForEver() {
+        long index = wal.log(1).lastIndex() + 1;
+        wal.log(1).append(new Entry(index, 1, index, Entry.Kind.DATA, payload(index, 1)));
+        wal.sync(this::appendForEver);
+    }
+
+    private static void wipeNote(SimFolder in, int turn) throws IOException {
+        LogDirectory.File file = in.mount().open("synced-to");
+        file.write(turn % 2 * 512L, ByteBuffer.allocate(16));
+        file.sync();
+    }
+
     @Test
     void theLogIsFoundAgainUnderALocaleWithOtherDigits() throws IOException {
         Locale usual = Locale.getDefault(Locale.Category.FORMAT);
