@@ -9,10 +9,11 @@
 
 **Fix.** It next takes the room of the newest entry's copy, if the original is sound, and for its own copy the room of that original.
 A writer that finds its own content under the first name now writes the copy. So does one whose answer was lost, which used to leave the entry without one.
+If an entry still does not fit, the deletion goes on with one backup, and doubles that as their files make room.
 
 **Tests.** `CollectionRepairTest.aFirstBackupThatFilledTheDiskIsDiscarded`, `aFullDiskIsClearedByDeletingAlsoIfTheLogHasOneEntry`,
 `theOnlySoundCopyOfAnEntryIsNotGivenUpForRoom` and `anEntryWhoseAnswerWasLostStillGetsItsCopy`.
 
 **Cost.** One read for each lost race. A deletion that cannot write at all leaves the newest entry without its copy, until the next entry.
 
-**Left.** An entry that needs more blocks than the one before it still does not fit. A reserve file would not have that limit, but must be made again after each use.
+**Left.** The entry for one backup can need one block more than the entry before it (`alsoIfTheEntryForOneBackupTakesOneMoreBlock`, expected to fail). A reserve file would not have that limit, but must be made again after each use.

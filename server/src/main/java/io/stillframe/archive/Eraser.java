@@ -62,13 +62,14 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
         Set<String> deleted = new LinkedHashSet<>();
         Set<String> checked = new HashSet<>();
         Set<BackupSummary> withFiles = new HashSet<>();
+        int batchMax = BATCH_MAX;
         for (int attempts = 0; ; attempts++) {
             Inventory.requirePatience(attempts);
             View view = inventory.view(scope, checked);
             Deletion chosen = choice.apply(view);
             List<String> batch = chosen.ids().stream()
                     .filter(id -> !deleted.contains(id))
-                    .limit(BATCH_MAX)
+                    .limit(batchMax)
                     .toList();
             if (batch.isEmpty()) {
                 return List.copyOf(deleted);
@@ -97,7 +98,16 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
                 continue;
             }
             announce.accept(batch);
-            bar(view.snapshot(), batch);
+            try {
+                bar(view.snapshot(), batch);
+                batchMax = Math.min(BATCH_MAX, 2 * batchMax);
+            } catch (ArchiveException failure) {
+                if (!failure.isRetryable() || batch.size() == 1) {
+                    throw failure;
+                }
+                // A full disk may take the entry for one backup, whose files then make room for more.
+                batchMax = 1;
+            }
             List<String> barred = eraseIfBarred(batch);
             deleted.addAll(barred);
             attempts = barred.isEmpty() ? attempts : 0;

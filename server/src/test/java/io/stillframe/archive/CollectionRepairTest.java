@@ -153,21 +153,31 @@ class CollectionRepairTest {
 
     @Test
     void aFullDiskIsClearedByDeletingAlsoIfThatTakesALargerEntryThanTheLogHas() {
+        deleteAllButOneOnFullDisk(1024);
+
+        assertThat(ids(archive)).hasSize(1);
+        assertThat(archive.deletions().unfinished()).isEmpty();
+    }
+
+    @Test
+    void alsoIfTheEntryForOneBackupTakesOneMoreBlock() {
+        KnownIssue.expectedToFail(
+                "no space", () -> assertThatNoException().isThrownBy(() -> deleteAllButOneOnFullDisk(1)));
+    }
+
+    private void deleteAllButOneOnFullDisk(int blockBytes) {
         addFulls(100);
         archive.reindex();
-        long room = blocksInUse();
+        long room = blocksInUse(blockBytes);
         destination.afterEachCall((operation, name) -> {
-            if (operation == Operation.PUT_IF_ABSENT && blocksInUse() > room) {
+            if (operation == Operation.PUT_IF_ABSENT && blocksInUse(blockBytes) > room) {
                 destination.files().remove(name);
                 throw new ArchiveException("no space left on device", true, null);
             }
         });
         Set<String> old = Set.copyOf(ids(archive).subList(0, 99));
 
-        KnownIssue.expectedToFail(
-                "no space",
-                () -> assertThatNoException()
-                        .isThrownBy(() -> archive.deletions().delete(old, 1, Runnable::run)));
+        archive.deletions().delete(old, 1, Runnable::run);
     }
 
     @Test
@@ -256,9 +266,9 @@ class CollectionRepairTest {
         });
     }
 
-    private long blocksInUse() {
+    private long blocksInUse(int blockBytes) {
         return destination.files().values().stream()
-                .mapToLong(content -> Math.ceilDiv(content.length, 1024))
+                .mapToLong(content -> Math.ceilDiv(content.length, blockBytes))
                 .sum();
     }
 
