@@ -8,6 +8,12 @@
 
 **Fix.** Feeds give the values that were put back, by the same rule as `history`. See [the design](../breaks-in-history.md).
 
+**Open.** The keys should keep their versions, and feeds show nothing. Two ways were reasoned through, and neither was built:
+
+- Reads could skip the undone period. But GC drops the old version once a later one is below its threshold, at each replica's own pace, and `IFVERSION` is judged on every replica.
+- Undoing could clear each changed key and put its history back with the old timestamps. That must be one batch, and a key's history has no
+  bound. A memtable also takes only 32 clears. It needs a store that can drop a span's versions above a time.
+
 **In a mixed cluster** a leaseholder of 0.7.0 answers as before.
 
 **Test.** `ChangeFeedTest`.

@@ -1,11 +1,17 @@
 # A feed starves beside a throttled backup
 
-**Open.** **Found by** a tester of the clients, on real processes of 0.7.0.
+**Found by** a tester of the clients, on real processes of 0.7.0.
 
 **How it showed.** At 512 KiB a second, beside a backup of values of 1 MiB, a feed got none of 292 small writes in 60 s, and no
 error. All came once the backup was cancelled.
 
 **Cause,** from reading the code. `ChangeReader.read` withdraws after 750 ms, and `Admission.withdraw` drops its place. So each
-call queues behind the backup again. No fix has been made.
+call queues behind the backup again.
 
-**Test.** `ChangeFeedTest.aFeedTakesTurnsWithABackupWhosePagesTakeSeconds` is expected to fail.
+**Fix.** After a wait in vain, the feeds' next page goes to the front of the node's queue.
+
+**In a mixed cluster** a leaseholder of 0.7.0 answers as before.
+
+**Test.** `ChangeFeedTest.aFeedTakesTurnsWithABackupWhosePagesTakeSeconds`.
+
+**Cost.** None that is known. A backup still takes a turn that comes while no feed is asking.

@@ -59,7 +59,10 @@ final class ChangesCommand extends ClusterAction {
         ChangePage page = await(first.get(), first);
         try (JsonGenerator out = Json.MAPPER.createGenerator(streamAnswer())) {
             out.setRootValueSeparator(null);
-            while (page.resolved() < end && (follow || !page.awaitsRestore())) {
+            // A saved cursor may be in a pass that left keys behind for a job which has ended since.
+            boolean mayBeInOldPass = savedCursor != null;
+            while (page.resolved() < end && (follow || mayBeInOldPass || !page.awaitsRestore())) {
+                mayBeInOldPass &= !page.awaitsRestore();
                 String cursor = page.cursor();
                 Supplier<CompletableFuture<ChangePage>> request =
                         () -> client.changes(span, cursor, PAGE_VERSIONS, wait);

@@ -54,6 +54,7 @@ final class ChangePoll {
     }
 
     private CompletableFuture<Void> ask(ReadChanges call) {
+        dispatcher.nodes.keepUpWith(span.start());
         return dispatcher.nodes.ask(call, CALL_TIMEOUT).thenAccept(page -> {
             if (page.versions().isEmpty() && call.patient()) {
                 Duration left = timeLeft();

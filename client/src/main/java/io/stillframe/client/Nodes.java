@@ -4,6 +4,8 @@ import io.stillframe.net.Seeds;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindNodes;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Locate;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.RpcConnection;
 import io.stillframe.runtime.Futures;
@@ -27,6 +29,7 @@ final class Nodes {
     private static final Duration CALL_TIMEOUT_STEP = Duration.ofMillis(700);
     private static final int CALL_TIMEOUT_STEPS_MAX = 8;
     private static final Duration LOOKUP_PAUSE = Duration.ofMillis(50);
+    private static final long REFRESH_NANOS = Duration.ofSeconds(5).toNanos();
 
     private final Loop loop;
     private final RpcCaller caller;
@@ -37,12 +40,14 @@ final class Nodes {
     private boolean lookingUp;
     private int preferred;
     private int failuresInARow;
+    private long refreshedNanos;
 
     /** Clients share a list of seeds, so each begins at a random one, or the first would get everyone's questions. */
     Nodes(Loop loop, RpcCaller caller, List<String> seeds, long randomNumber) {
         this.loop = loop;
         this.caller = caller;
         this.seeds = caller.seeds(seeds);
+        refreshedNanos = loop.nanoTime();
         preferred = Math.floorMod(randomNumber, seeds.size());
     }
 
@@ -89,6 +94,14 @@ final class Nodes {
                 moveOn();
             }
         });
+    }
+
+    /** Now and then learns which nodes hold the key. A caller that needs no routes would otherwise never hear of new nodes. */
+    void keepUpWith(Key key) {
+        if (loop.nanoTime() - refreshedNanos >= REFRESH_NANOS) {
+            refreshedNanos = loop.nanoTime();
+            ask(new Locate(key, 1)).thenAccept(reply -> learn(reply.addresses()));
+        }
     }
 
     /** Puts the next question to another node. One that is cut off from its peers answers, but has no news. */

@@ -200,6 +200,7 @@ class ChangeFeedTest extends ClusterFixture {
         putBack.removeAll(before);
         assertThat(putBack).isNotEmpty().allMatch(version -> version.value().length == 10);
         assertThat(consumer.given).isEqualTo(putBack);
+        KnownIssue.expectedToFail("Expecting empty", () -> assertThat(putBack).isEmpty());
     }
 
     @Test
@@ -254,8 +255,7 @@ class ChangeFeedTest extends ClusterFixture {
 
         assertThat(cluster.await(() -> page).versions()).hasSize(1);
         String reason = "the change came beside the backup";
-        KnownIssue.expectedToFail(
-                reason, () -> assertThat(cameBesideTheBackup).as(reason).isTrue());
+        assertThat(cameBesideTheBackup).as(reason).isTrue();
     }
 
     @Test
@@ -277,7 +277,7 @@ class ChangeFeedTest extends ClusterFixture {
 
         List<Key> given = consumer.given.stream().map(Version::key).toList();
         assertThat(given).contains(key(0));
-        KnownIssue.expectedToFail("key/00900", () -> assertThat(given).contains(key(900)));
+        assertThat(given).contains(key(900));
     }
 
     private List<Version> liveVersions() {

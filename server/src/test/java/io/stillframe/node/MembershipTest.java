@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
@@ -194,7 +193,7 @@ class MembershipTest {
         cluster.result(cluster.newClient(cluster.nodes.getLast()).put(Key.of("a"), new byte[1]));
 
         Throwable failure = catchThrowable(() -> cluster.result(page));
-        KnownIssue.expectedToFail("cannot reach", () -> assertThat(failure).isNull());
+        assertThat(failure).isNull();
     }
 
     @Test

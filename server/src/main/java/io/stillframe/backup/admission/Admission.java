@@ -116,6 +116,15 @@ public final class Admission implements AutoCloseable {
         return found;
     }
 
+    /** Gives the job's queued pages the next turn, as when it had to withdraw one that had waited. */
+    public void moveToFront(long job) {
+        Deque<Waiter<?>> waiters = turns.get(job);
+        if (waiters != null) {
+            turns.putFirst(job, waiters);
+            admit();
+        }
+    }
+
     /** Takes effect at once, also for pages that are waiting. */
     public void configure(ExportLimits newLimits) {
         limits = newLimits;

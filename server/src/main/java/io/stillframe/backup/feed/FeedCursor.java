@@ -26,9 +26,6 @@ final class FeedCursor {
     private static final int FIRST_REACH = 64;
     private static final long NOT_STARTED = Long.MAX_VALUE;
 
-    /** Bounds the cursor's size. With so many spans closed at once, the feed waits at the next. */
-    private static final int STRETCHES_MAX = 64;
-
     final Frontier frontier;
 
     /** The time of the present pass, or between passes of the last. */
@@ -158,18 +155,8 @@ final class FeedCursor {
         position = key;
     }
 
-    /** Moves past keys that are closed, unless too many have been left behind already. */
-    boolean tryLeaveBehind(Span keys) {
-        boolean hasRoom = frontier.stretches() < STRETCHES_MAX;
-        if (hasRoom) {
-            movePast(keys);
-        } else {
-            position = null;
-        }
-        return hasRoom;
-    }
-
-    private void movePast(Span keys) {
+    /** Keys that are closed are left behind, so the limit on unfinished jobs bounds the cursor's size. */
+    void movePast(Span keys) {
         begun = false;
         position = keys.endsBefore(frontier.span()) ? keys.end() : null;
     }

@@ -45,10 +45,6 @@ final class Frontier {
         return span;
     }
 
-    int stretches() {
-        return times.size();
-    }
-
     long lowest() {
         return Collections.min(times.values());
     }

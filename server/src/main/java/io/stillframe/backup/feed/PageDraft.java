@@ -91,7 +91,10 @@ final class PageDraft {
     /** Returns whether the cursor is now past all of the keys. */
     private boolean add(Span keys, Finding finding) {
         return switch (finding) {
-            case Finding.Closed(Span closed) -> cursor.tryLeaveBehind(closed) && !closed.endsBefore(keys);
+            case Finding.Closed(Span closed) -> {
+                cursor.movePast(closed);
+                yield !closed.endsBefore(keys);
+            }
             case Finding.Changes(List<Version> found, Cursor resume) -> {
                 int taken = take(found);
                 if (taken == found.size()) {
