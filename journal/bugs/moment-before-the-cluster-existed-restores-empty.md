@@ -12,7 +12,8 @@ read the clock when the first rows were written, but the cluster has no time the
 design](../breaks-in-history.md).
 
 **In a mixed cluster** a leader of 0.7.0 plans as before. The founding is unknown if an earlier release formed the cluster, or its first leader died
-within seconds. Existing backups keep their claim.
+within seconds. A later leader then notes a time by which it existed. A full that reaches further back lacks `sound_past`, so its empty
+moments are refused. That field now vouches only for the time from its own full on. Existing backups keep their claim.
 
 **Test.** `BreaksInHistoryTest`.
 

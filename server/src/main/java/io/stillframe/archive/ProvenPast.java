@@ -17,8 +17,8 @@ final class ProvenPast {
     private ProvenPast() {}
 
     /**
-     * A cluster has been recovered by the time that it starts a backup, or has any version to put in one. A full may also
-     * say that the whole past is sound.
+     * A cluster has been formed and recovered by the time that it starts a backup, or has any version to put in one. A full may also
+     * say that its own moments are sound.
      *
      * @param backups one cluster's, oldest first
      * @param earliest the earliest moment of interest. The result is no later than this if that is proven
@@ -36,16 +36,18 @@ final class ProvenPast {
                 .orElse(Long.MAX_VALUE);
         long start = Math.min(firstJob, firstVersions);
         return start <= earliest
-                        || backups.reversed().stream()
-                                .filter(BackupSummary::startsChain)
-                                .anyMatch(hasSoundPast)
                 ? earliest
-                : start;
+                : backups.stream()
+                        .filter(backup -> backup.startsChain() && backup.firstRestorable() < start)
+                        .filter(hasSoundPast)
+                        .mapToLong(BackupSummary::firstRestorable)
+                        .reduce(start, Math::min);
     }
 
     static ArchiveException refusalOfEmpty(Route unproven) {
         return ArchiveException.refused("as of " + Timestamps.format(unproven.asOf()) + " there are no keys in backup "
-                + unproven.ids().getFirst() + ", whose cluster may have had yet to be restored. Choose a later time, or"
-                + " the backups that it was restored from");
+                + unproven.ids().getFirst()
+                + ", whose cluster may have had yet to be restored or formed. Choose a later"
+                + " time, or the backups that it was restored from");
     }
 }

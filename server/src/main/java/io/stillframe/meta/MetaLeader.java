@@ -47,6 +47,9 @@ public interface MetaLeader {
     /** About when the cluster was formed. It is far in the past in its first seconds, or if a release before 0.7.1 formed it. */
     long foundedAt();
 
+    /** True unless the cluster is known to have existed at that time. */
+    boolean mayPrecedeFounding(long timestamp);
+
     Settings settings();
 
     /** See {@link Settings#inheriting}. The values must be valid. */

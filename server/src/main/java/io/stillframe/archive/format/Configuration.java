@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings those that an operator has set, as written
  * @param schedules each as its cluster stores it
  * @param ranges {@linkplain RangeStarts#pack packed}; only a full backup has them, and none before version 0.5.0
- * @param soundPast in a full, that no release before 0.6.0 recovered its cluster, so a moment without keys was empty
+ * @param soundPast in a full, that its cluster had been formed and recovered by its first moment, so one without keys was empty
  * @param unsettled when its timestamps may not have shown the time of day
  */
 public record Configuration(

@@ -281,7 +281,10 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                         : inheritance
                                 .own()
                                 .withRanges(RestoreRanges.startsIn(term.leader()))
-                                .withSoundPast(!founding.gated() || !founding.predatesV06()));
+                                .withSoundPast(
+                                        founding.gated()
+                                                ? !founding.predatesV06()
+                                                : !term.leader().mayPrecedeFounding(plan.oldest())));
         List<Section> lists = store.summaries(job.id()).stream()
                 .map(Summary::list)
                 .map(Objects::requireNonNull)

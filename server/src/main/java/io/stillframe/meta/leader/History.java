@@ -11,17 +11,18 @@ import java.util.function.BooleanSupplier;
 final class History {
     static final String THRESHOLD = "gc-threshold";
     static final String FOUNDED_AT = "founded-at";
+    static final String EXISTED_BY = "existed-by";
 
     /** The threshold moves in steps of this share of the retention, so that an idle cluster seldom writes. */
     private static final int STEPS_PER_RETENTION = 200;
 
     private History() {}
 
-    /** A cluster is formed before it has a time. Once it has one, the threshold moves. */
-    static void dateFounding(Rows rows, long termStart) {
-        if (rows.number(FOUNDED_AT) == 0 && rows.gcThreshold() > 0) {
+    /** A cluster is formed before it has a time. Once it has one, the threshold moves. A later leader knows only a bound. */
+    static void dateFounding(Rows rows, long termStart, boolean isFirstTerm) {
+        if (rows.number(FOUNDED_AT) == 0 && rows.number(EXISTED_BY) == 0 && rows.gcThreshold() > 0) {
             Rows.Batch changes = rows.changes();
-            changes.set(FOUNDED_AT, termStart);
+            changes.set(isFirstTerm ? FOUNDED_AT : EXISTED_BY, termStart);
             changes.commit();
         }
     }

@@ -1,5 +1,6 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
@@ -76,8 +77,8 @@ final class JobLeader implements MetaLeader {
         repeat(HISTORY_PERIOD, () -> {
             long now = clock.getAsLong();
             advanceHistory(now);
-            if (control.isFirst) {
-                History.dateFounding(rows, now - (cluster.loop().nanoTime() - startNanos));
+            if (control.isFirst || cluster.hasReached(Release.V0_7_1)) {
+                History.dateFounding(rows, now - (cluster.loop().nanoTime() - startNanos), control.isFirst);
             }
         });
         cluster.startServices(this);
@@ -160,6 +161,12 @@ final class JobLeader implements MetaLeader {
     @Override
     public List<UnsettledPeriod> unsettledPeriods() {
         return control.unsettled.periods();
+    }
+
+    @Override
+    public boolean mayPrecedeFounding(long timestamp) {
+        long existedBy = Math.max(foundedAt(), rows.number(History.EXISTED_BY));
+        return existedBy == 0 || timestamp < existedBy;
     }
 
     @Override
