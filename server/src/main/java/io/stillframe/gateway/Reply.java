@@ -1,6 +1,7 @@
 package io.stillframe.gateway;
 
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.nio.charset.StandardCharsets;
@@ -84,6 +85,9 @@ sealed interface Reply {
     static Reply failure(Throwable thrown) {
         return switch (Futures.unwrap(thrown)) {
             case Refusal refusal -> refusal.reply();
+            case StillframeException failure
+            when Response.Failure.NO_STATE_THEN.message().equals(failure.getMessage()) ->
+                new Failure(ErrorCode.TOOOLD + " " + failure.getMessage());
             case StillframeException failure -> new Failure(prefix(failure.code()) + " " + failure.getMessage());
             default -> {
                 LoggerFactory.getLogger(Reply.class).error("A Redis command failed unexpectedly", thrown);

@@ -32,7 +32,8 @@ class FenceTest {
 
         cluster.ask(new Request.Unfence(JOB, SPAN.withStart(Key.of("r0")), during + 1));
         assertThat(cluster.get("r1")).isEqualTo("x");
-        assertThat(cluster.ask(new Request.Get(List.of(Key.of("r1")), during))).isEqualTo(Fences.REFUSAL);
+        assertThat(cluster.ask(new Request.Get(List.of(Key.of("r1")), during)))
+                .isEqualTo(Response.Failure.NO_STATE_THEN);
     }
 
     @Test

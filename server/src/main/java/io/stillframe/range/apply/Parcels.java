@@ -4,11 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.environment.CargoBuffers;
 import io.stillframe.environment.Knob;
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.Page;
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Promises;
@@ -59,6 +64,8 @@ public final class Parcels implements ParcelPost {
     /** A voter is left out once it has been silent for this long. After a mere hiccup, a copy would cost more than the log. */
     private static final Knob ABSENCE = Knob.time("absence from parcels", Duration.ofSeconds(1));
 
+    private static final PageLimits ANY_ROW = new PageLimits(1 << 20, 1);
+
     private enum Stage {
         /** Ready for its next part. */
         OPEN,
@@ -89,6 +96,7 @@ public final class Parcels implements ParcelPost {
     private final ReplicaTable replicas;
     private final Liveness liveness;
     private final Flusher flusher;
+    private final Store store;
     private final ParcelFiles files;
     private final Executor disk;
     private final Map<Long, Held> held = new TreeMap<>();
@@ -100,6 +108,7 @@ public final class Parcels implements ParcelPost {
         this.replicas = replicas;
         this.liveness = liveness;
         this.flusher = flusher;
+        this.store = store;
         this.files = store.parcels();
         this.disk = node.environment().newWorkers("parcel", THREADS);
         for (ParcelFiles.Found file : files.takeFound()) {
@@ -234,6 +243,23 @@ public final class Parcels implements ParcelPost {
         return replica != null && replica.shape().span().contains(key) ? replica : null;
     }
 
+    /** Whether anything was written since the span was found empty. It may wait for the disk. */
+    private boolean hasRows(Span span, long since) {
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            Selection later = since < snapshot.gcThreshold()
+                    ? Selection.history(snapshot.gcThreshold(), Long.MAX_VALUE)
+                    : Selection.changes(since, Long.MAX_VALUE);
+            for (Cursor cursor = Cursor.at(span.start()); cursor != null; ) {
+                Page page = snapshot.read(cursor, span.end(), later, ANY_ROW);
+                if (!page.versions().isEmpty()) {
+                    return true;
+                }
+                cursor = page.resume();
+            }
+            return false;
+        }
+    }
+
     private boolean isUp(int member) {
         return member == node.id() || liveness.heldFrom(member) != Promises.NO_EPOCH;
     }
@@ -256,6 +282,9 @@ public final class Parcels implements ParcelPost {
 
         private final List<Integer> absent;
 
+        /** The leadership under which the parcel's span was found to have none of the job's rows. */
+        private @Nullable Leadership checkedUnder;
+
         Proposal(LogCommand.Ingest command, List<Integer> absent) {
             this.absent = absent;
             this.command = command;
@@ -275,6 +304,10 @@ public final class Parcels implements ParcelPost {
             Held parcel = held.get(command.parcel().id());
             if (parcel == null || parcel.stage != Stage.READY || !command.fits(replica.shape())) {
                 applied.completeExceptionally(refusal("cannot use the parcel"));
+            } else if (checkedUnder == null) {
+                check(replica, leadership);
+            } else if (checkedUnder != leadership) {
+                abandon();
             } else if (!absent.isEmpty() && !maySpareAbsent(replica, leadership)) {
                 return false;
             } else {
@@ -282,6 +315,28 @@ public final class Parcels implements ParcelPost {
                 replica.propose(command.encode(node.logForm()), this::onOutcome);
             }
             return true;
+        }
+
+        /** A parcel is taken whole. If it may repeat a row, its sender goes through the log, which leaves such rows out. */
+        private void check(Replica replica, Leadership leadership) {
+            Span span = command.parcel().span();
+            if (!replica.marks.tryBeginLoad(span)) {
+                applied.completeExceptionally(refusal("is loading some of the parcel's keys"));
+                return;
+            }
+            applied.whenComplete((_, _) -> replica.marks.endLoad(span));
+            long since = replica.shape().fences().raisedAt(command.job(), span);
+            CompletableFuture.supplyAsync(() -> hasRows(span, since), disk)
+                    .whenCompleteAsync(
+                            (found, failure) -> {
+                                if (failure != null || found) {
+                                    applied.completeExceptionally(refusal("may have some of the parcel's rows"));
+                                } else {
+                                    checkedUnder = leadership;
+                                    replica.await(this, node.durationOf(PATIENCE));
+                                }
+                            },
+                            node.loop());
         }
 
         private boolean maySpareAbsent(Replica replica, Leadership leadership) {

@@ -1,7 +1,10 @@
 package io.stillframe.range.replica;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,9 @@ public final class WriteMarks {
 
     /** The hashes of keys whose writes must wait; null while there are none. */
     private @Nullable Set<Integer> reserved;
+
+    /** The spans of the loads that are being checked for repeats, or are in flight. */
+    private final List<Span> loads = new ArrayList<>();
 
     WriteMarks(MarkTable table) {
         this.table = table;
@@ -96,6 +102,16 @@ public final class WriteMarks {
     public long newestStamp(long upperBound) {
         long stamp = newestStamp;
         return stamp == BEING_STAMPED ? upperBound : stamp;
+    }
+
+    /** Any thread. False while another load may yet write in the span, since the store would not show its rows. */
+    public synchronized boolean tryBeginLoad(Span span) {
+        return loads.stream().noneMatch(span::overlaps) && loads.add(span);
+    }
+
+    /** Any thread, once the load has been applied or given up. */
+    public synchronized void endLoad(Span span) {
+        loads.remove(span);
     }
 
     /** For the range loop. Whether the write has to wait for a reservation to end. */

@@ -79,6 +79,24 @@ public final class Fences {
                                 fence.hides(asOf, reader) && fence.span().overlaps(span));
     }
 
+    /** The answer to a read that they hide. */
+    public Response.Failure refusalOf(Span span, long asOf) {
+        boolean forGood = fences.stream()
+                .anyMatch(fence -> !fence.stands()
+                        && fence.hides(asOf, Request.NO_JOB)
+                        && fence.span().overlaps(span));
+        return forGood ? Response.Failure.NO_STATE_THEN : REFUSAL;
+    }
+
+    /** When the job's fence was raised over the span. Whatever is stamped later there, the job has loaded. */
+    public long raisedAt(long job, Span span) {
+        return fences.stream()
+                .filter(fence -> fence.job() == job && fence.span().overlaps(span))
+                .mapToLong(Fence::since)
+                .min()
+                .orElse(0);
+    }
+
     /** The first time from this one on at which a client may read the key. Far in the future, while a fence stands. */
     public long nextReadable(Key key, long timestamp) {
         for (Fence fence : fences) {
@@ -110,7 +128,7 @@ public final class Fences {
                 .toList();
     }
 
-    boolean admitLoad(long job, Key key) {
+    public boolean admitLoad(long job, Key key) {
         return standing(job, key) != null;
     }
 
