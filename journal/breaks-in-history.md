@@ -5,7 +5,7 @@ repairs. Each is now a `ClosedPeriod` with a cause, and `breaks` tests a span an
 
 | Cause | Reads inside it | A feed is refused if |
 |---|---|---|
-| Birth: all time before a restore of all keys from another cluster ended | Refused | It is inside |
+| Birth: all time before a restore from another cluster ended, in its span | Refused | It is inside |
 | Load | Refused | It started inside, and the job is complete |
 | Undone load | Refused | Never. Feeds and `history` give only the old values that were put back |
 | A load that a repair took from backups | Refused | It is inside, or has yet to pass it |

@@ -1,7 +1,5 @@
 # A prefix that was restored from another cluster takes that cluster's timestamps
 
-**Open.**
-
 **Found by** a tester of breaks in history, on real processes.
 
 **How it showed.** A cluster was lost, and `restore --prefix` brought its ledger into another. A scan that was resumed there ended
@@ -9,6 +7,10 @@ with 100 of 1,000 accounts, and a feed from the same timestamp went on over lost
 
 **Cause.** Only a restore of all keys [begins a new history](../breaks-in-history.md). After any other, the cluster answers from its own past.
 
-**Not tried.** The same fence over the prefix alone would also stop the cluster's own feeds and reads of the past, if they include the prefix.
+**Fix.** Every complete restore from another cluster leaves that fence over its own span, also with `--into` or `--replace`.
 
-**Test.** `BreaksInHistoryTest`, expected to fail.
+**In a mixed cluster** the fence is not made.
+
+**Test.** `BreaksInHistoryTest`.
+
+**Cost.** Clients cannot read the cluster's own earlier past in that span, and feeds that include it must scan again.

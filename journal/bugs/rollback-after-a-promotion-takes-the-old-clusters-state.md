@@ -8,7 +8,7 @@ moment before the take-over succeeded, and undid 200 writes that had been confir
 **Cause.** A chain was chosen by time alone. Only a moment that two clusters' backups cover needed `--cluster`.
 
 **Fix.** `RestoringCluster` refuses another cluster's chain wherever this cluster's past may be meant, unless the operator names
-that cluster. For `--replace`, its dry run and `--into` that is always. It would not do to ask only about the cluster that this one
+that cluster. For `--replace` and its dry run that is always. For `--into` it is any cluster that this one has taken keys over from, which a metadata row lists. It would not do to ask only about the cluster that this one
 was restored from: a standby of a prefix leaves no such record, and a rollback of all keys overwrites it. A plain restore into an
 emptied prefix had the same fault, and is refused where the two clusters are known to be related.
 
@@ -16,5 +16,5 @@ emptied prefix had the same fault, and is refused where the two clusters are kno
 
 **Test.** `FormerClusterTest`.
 
-**Cost.** A script that uses `--replace` or `--into` with another cluster's backups must add `--cluster`. The fault test, the
+**Cost.** A script that uses `--replace` with another cluster's backups, or `--into` with a related one's, must add `--cluster`. The fault test, the
 `recovery` scenario, two tests and a benchmark did, and now name the source.

@@ -71,18 +71,34 @@ class BreaksInHistoryTest extends ClusterFixture {
         assertRefused(ErrorCode.RESTORING, () -> spare.await(() -> spare.client.scan(Span.ALL, former, 100)));
     }
 
-    @Test
-    void aPrefixThatWasRestoredFromAnotherClusterRefusesItsTimestamps() {
+    @ParameterizedTest
+    @ValueSource(strings = {"fill", "into", "replace"})
+    void aPrefixThatWasRestoredFromAnotherClusterRefusesItsTimestamps(String mode) {
         TestCluster next = anotherCluster("b", 1);
         cluster.load(10, 10);
-        cluster.completed(cluster.startFull());
+        String source =
+                archive.manifest(cluster.completed(cluster.startFull()).id()).clusterId();
         cluster.load(20, 10);
         long former = now(cluster);
         pass(5);
-        next.completed(next.startRestore(NEWEST, "key/"));
+        Key prefix = Key.of(mode.equals("into") ? "old/" : "key/");
+        var restore =
+                new JobCalls.StartRestore(next.newRequestId(), TestCluster.URI, null, NEWEST, Key.of("key/"), source);
 
-        KnownIssue.expectedToFail(
-                "to raise a throwable", () -> assertRefused(ErrorCode.TOOOLD, () -> changes(next, former)));
+        next.completed(
+                switch (mode) {
+                    case "into" -> next.call(new JobCalls.RestoreInto(restore, prefix));
+                    case "replace" -> next.call(new JobCalls.ReplaceKeys(restore));
+                    default -> next.call(restore);
+                });
+
+        assertRefused(ErrorCode.TOOOLD, () -> changes(next, former));
+        assertThatThrownBy(() -> next.await(() -> next.client.scan(Span.ofPrefix(prefix), former, 100)))
+                .hasMessageContaining(Response.Failure.NO_STATE_THEN.message());
+        Span others = Span.ofPrefix(Key.of("own/"));
+        assertThat(next.await(() -> next.client.scan(others, former, 100)).rows())
+                .isEmpty();
+        assertThat(next.contents()).hasSize(10);
     }
 
     @Test
@@ -109,6 +125,22 @@ class BreaksInHistoryTest extends ClusterFixture {
 
         assertThat(archive.manifest(full.id()).firstRestorable()).isGreaterThan(earlier);
         assertThatThrownBy(() -> cluster.completed(backUp(earlier, false))).hasMessageContaining("yet to be formed");
+    }
+
+    @Test
+    void aTimeBeforeAFoundingThatNobodyDatedIsNotRestored() {
+        long earlier = now(cluster) - Duration.ofMinutes(10).toNanos();
+        cluster.nodes.forEach(TestNode::cutPower);
+        cluster.nodes.forEach(TestNode::start);
+        pass(60);
+        cluster.load(10, 10);
+        JobInfo full = cluster.completed(backUp(NEWEST, true));
+        assertThat(archive.manifest(full.id()).firstRestorable()).isLessThan(earlier);
+        cluster.completed(cluster.startFull());
+        TestCluster next = anotherCluster("b", 1);
+
+        assertThatThrownBy(() -> next.completed(next.startRestore(earlier, "")))
+                .hasMessageContaining("restored or formed");
     }
 
     @Test

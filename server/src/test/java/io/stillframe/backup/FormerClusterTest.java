@@ -12,6 +12,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +37,25 @@ class FormerClusterTest extends ClusterFixture {
 
         assertThat(successor.contents()).isEqualTo(confirmed);
         assertThat(successor.completed(start(mode, moment, former)).asOf()).isEqualTo(moment);
+    }
+
+    @Test
+    void anUnrelatedClustersKeysAreRestoredIntoAPrefixWithoutItsName() {
+        cluster.load(3, 10);
+        cluster.completed(cluster.startFull());
+
+        successor.completed(start("into", NEWEST, null));
+
+        assertThat(successor.contents()).hasSize(3);
+    }
+
+    @Test
+    void aClusterThatTookOverOnlyAPrefixIsRelatedToo() {
+        cluster.load(3, 10);
+        cluster.completed(cluster.startFull());
+        successor.completed(start("fill", NEWEST, null));
+
+        assertThatThrownBy(() -> start("into", NEWEST, null)).hasMessageContaining("--cluster");
     }
 
     private JobInfo start(String mode, long asOf, @Nullable String clusterId) {

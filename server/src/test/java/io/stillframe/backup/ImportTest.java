@@ -143,7 +143,7 @@ class ImportTest extends ClusterFixture {
         List<Version> versions = cluster.await(() -> cluster.client.changes(row, from, 10, Duration.ofSeconds(10)))
                 .versions();
 
-        KnownIssue.expectedToFail("but was: 2", () -> assertThat(versions).hasSize(1));
+        assertThat(versions).hasSize(1);
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.stillframe.backup.jobs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
@@ -11,6 +13,8 @@ import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.StillframeException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +40,20 @@ final class Provenance {
      */
     record Row(String restoredFrom, long asOf, long job, boolean liftedGate, boolean successor) {}
 
+    /** The clusters that this one has taken keys over from. */
+    record Former(List<String> ids) {}
+
     private final Term term;
     private final JobStore store;
     private final MetaTable<Row> table;
     private final MetaTable<Opened> opened;
+    private final MetaTable<Former> former;
 
     Provenance(Term term, JobStore store) {
         this.term = term;
         this.store = store;
         this.table = term.leader().table("origin.1", Row.class);
+        this.former = term.leader().table("former-clusters.1", Former.class);
         this.opened = term.leader().table(OPENED, Opened.class);
     }
 
@@ -65,7 +74,16 @@ final class Provenance {
     }
 
     RestoringCluster restoringCluster() {
-        return new RestoringCluster(term.cluster().clusterId(), table.get(KEY));
+        return new RestoringCluster(term.cluster().clusterId(), table.get(KEY), formerClusters());
+    }
+
+    /** Earlier releases left only the origin and their jobs' rows. */
+    private Set<String> formerClusters() {
+        Set<String> ids = new TreeSet<>();
+        Optional.ofNullable(former.get(KEY)).ifPresent(row -> ids.addAll(row.ids()));
+        Optional.ofNullable(table.get(KEY)).ifPresent(row -> ids.add(row.restoredFrom()));
+        store.all().forEach(job -> formerClusterOf(job).ifPresent(ids::add));
+        return ids;
     }
 
     void noteOpened() {
@@ -91,10 +109,24 @@ final class Provenance {
 
     /** Whether the job has filled this cluster with another's keys. Nobody can tell whose an earlier timestamp is. */
     boolean beginsHistory(Job job) {
-        String source = job.order().restoresAllKeys() && job.succeeds() ? job.sourceCluster() : null;
+        return bringsOthersKeys(job)
+                && job.order().restoresAllKeys()
+                && !job.order().mode().compares();
+    }
+
+    /** Whether the job's span now holds another cluster's keys, whose readers may come with that cluster's timestamps. */
+    boolean bringsOthersKeys(Job job) {
+        String source = job.plan() instanceof RestorePlan && job.succeeds() ? job.sourceCluster() : null;
         return source != null
-                && !job.order().mode().compares()
+                && job.order().mode() != RestoreMode.DRY_RUN
                 && !source.equals(term.cluster().clusterId());
+    }
+
+    /** The other cluster whose keys the job has put in their own place, so that this one may have taken over their clients. */
+    private Optional<String> formerClusterOf(Job job) {
+        return bringsOthersKeys(job) && job.order().renaming() == null
+                ? Optional.ofNullable(job.sourceCluster())
+                : Optional.empty();
     }
 
     /** Ids count from 1. A row that has expired may have been the recovery's. */
@@ -105,9 +137,12 @@ final class Provenance {
                 == job.id() - 1;
     }
 
-    /** Adds to the commit that completes a restore of all keys. */
+    /** Adds to the commit that ends a restore. */
     void record(Job restore, Changes changes) {
-        String source = restore.sourceCluster();
+        if (formerClusterOf(restore).isPresent() && term.cluster().hasReached(Release.V0_7_1)) {
+            changes.put(former, KEY, new Former(List.copyOf(formerClusters())));
+        }
+        String source = restore.succeeds() && restore.order().restoresAllKeys() ? restore.sourceCluster() : null;
         if (source != null) {
             changes.put(table, KEY, new Row(source, restore.asOf(), restore.id(), isGated(), false));
         }

@@ -111,9 +111,7 @@ final class RestoreProcedure implements Procedure {
         standby.close(job);
         inheritance.forget(job, changes);
         ranges.forget(job, changes);
-        if (job.succeeds() && job.order().restoresAllKeys()) {
-            provenance.record(job, changes);
-        }
+        provenance.record(job, changes);
     }
 
     /** A fence stops traffic, so whatever can be refused is refused without one. */
@@ -255,7 +253,7 @@ final class RestoreProcedure implements Procedure {
     private CompletableFuture<Void> open(Job job, RestoreFences fences) {
         boolean gated = provenance.isGated() || job.restore().closure() instanceof Closure.BehindGate;
         boolean hidesPast =
-                !gated && provenance.beginsHistory(job) && term.cluster().hasReached(Release.V0_7_1);
+                !gated && provenance.bringsOthersKeys(job) && term.cluster().hasReached(Release.V0_7_1);
         return inheritance
                 .take(job)
                 .thenCompose(_ -> hidesPast ? fences.lift(fences.succession()) : CompletableFuture.allOf())

@@ -5,6 +5,7 @@ import io.stillframe.archive.Chain;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * backing up while its successor serves, and its backups of those moments lack the successor's writes.
  *
  * @param origin its last complete restore of all keys, if any
+ * @param formerClusters those that it has taken keys over from
  */
-record RestoringCluster(String id, Provenance.@Nullable Row origin) {
+record RestoringCluster(String id, Provenance.@Nullable Row origin, Set<String> formerClusters) {
     /** Refuses another cluster's state where this one's may be meant, unless the operator has named that cluster. */
     void requireMeant(Chain chain, Order order, Archive archive) {
         String source = chain.backups().getFirst().clusterId();
@@ -30,7 +32,7 @@ record RestoringCluster(String id, Provenance.@Nullable Row origin) {
     }
 
     private boolean mayMeanOwn(String source, long asOf, Order order, Archive archive) {
-        if (order.mode().compares() || order.renaming() != null) {
+        if (order.mode().compares() || (order.renaming() != null && formerClusters.contains(source))) {
             return true;
         }
         if (origin != null && origin.restoredFrom().equals(source) && !order.restoresAllKeys()) {
