@@ -1,6 +1,6 @@
 # A feed is told to finish an upgrade that is finished
 
-**Open.** **Found by** `feed` seed 122017 on 6ea259c3. The seed passes on a24ccdaf, but the bug is still there.
+**Found by** `feed` seed 122017 on 6ea259c3.
 
 **How it shows.** A feed that had been getting pages fails with `ERR`: "the change feed needs every node to run this release; finish
 the upgrade first". That error is not retried.
@@ -9,8 +9,6 @@ the upgrade first". That error is not retried.
 hears from the metadata leader, and it answers feeds before that. If the view is from before the end of the upgrade, it refuses them.
 In the seed, node 1 was killed two seconds after the last node's upgrade, and the feed reached it as it started again.
 
-**What to do.** Wait until every node is ready, and resume the feed from its last cursor.
-
-**A possible fix,** not tried: such a node answers `UNAVAILABLE` until it has heard from the leader, so that the client asks another.
+**Fix.** Such a node answers `UNAVAILABLE` until it has heard from the leader, so the client asks another. A node of 0.7.0 answers as before.
 
 **Test.** `UpgradeGateTest.aNodeThatMissedTheEndOfTheUpgradeDoesNotTellAFeedToFinishIt`.

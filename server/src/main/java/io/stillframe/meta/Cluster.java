@@ -39,6 +39,9 @@ public interface Cluster {
      */
     boolean hasReached(int release);
 
+    /** Whether the metadata leader has answered this node since its start. Until then its view may be old. Any thread may ask. */
+    boolean hasNews();
+
     /** Calls the listener now, and after every change. */
     void watchSettings(Consumer<Settings> listener);
 

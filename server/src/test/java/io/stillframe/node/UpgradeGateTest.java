@@ -158,11 +158,8 @@ class UpgradeGateTest {
         absent.start();
         cluster.runFor(Duration.ofSeconds(2));
 
-        KnownIssue.expectedToFail(
-                "the change feed needs every node to run this release",
-                () -> assertThatThrownBy(() ->
-                                cluster.result(cluster.send(absent, new ReadChanges(Span.ALL, 1, null, 1, false))))
-                        .hasMessageNotContaining("finish the upgrade first"));
+        assertThatThrownBy(() -> cluster.result(cluster.send(absent, new ReadChanges(Span.ALL, 1, null, 1, false))))
+                .hasMessageNotContaining("finish the upgrade first");
 
         cluster.simulator.network().heal();
         cluster.eventually("the node to hear of the upgrade", () -> isUpgraded(absent));

@@ -75,8 +75,13 @@ public final class ChangeFeed {
 
     private FeedCursor startOf(ReadChanges call) {
         if (!cluster.hasReached(Release.V0_7_0)) {
-            throw new StillframeException(
-                    ErrorCode.ERR, "the change feed needs every node to run this release; finish the upgrade first");
+            throw cluster.hasNews()
+                    ? new StillframeException(
+                            ErrorCode.ERR,
+                            "the change feed needs every node to run this release; finish the upgrade first")
+                    : new StillframeException(
+                            ErrorCode.UNAVAILABLE,
+                            "node " + cluster.nodeId() + " has yet to hear from the metadata leader");
         }
         Span span = call.span();
         Validation.checkSpan(span);

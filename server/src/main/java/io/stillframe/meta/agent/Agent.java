@@ -184,6 +184,11 @@ public final class Agent implements Cluster, AutoCloseable {
         return callLeader(new Internal.TakeRangeId()).thenApply(Internal.RangeId::id);
     }
 
+    @Override
+    public boolean hasNews() {
+        return firstNews.isDone();
+    }
+
     /** Completes when the metadata leader first answers this node. */
     public CompletableFuture<Void> firstNews() {
         return firstNews.copy();

@@ -93,6 +93,11 @@ final class JobCluster implements Cluster, JobHost, AutoCloseable {
     }
 
     @Override
+    public boolean hasNews() {
+        return agent.hasNews();
+    }
+
+    @Override
     public boolean hasReached(int release) {
         return agent.hasReached(release);
     }
