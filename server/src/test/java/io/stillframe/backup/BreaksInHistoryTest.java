@@ -21,6 +21,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,13 +131,23 @@ class BreaksInHistoryTest extends ClusterFixture {
     @Test
     void aTimeBeforeAFoundingThatNobodyDatedIsNotRestored() {
         long earlier = now(cluster) - Duration.ofMinutes(10).toNanos();
-        cluster.nodes.forEach(TestNode::cutPower);
-        cluster.nodes.forEach(TestNode::start);
+        AtomicBoolean isFirstLeader = new AtomicBoolean(true);
+        for (TestNode node : cluster.nodes) {
+            node.replaceDisk();
+            node.whenLeading(_ -> {
+                if (isFirstLeader.getAndSet(false)) {
+                    simulator.after(Duration.ofMillis(200).toNanos(), node::cutPower);
+                    simulator.after(Duration.ofSeconds(1).toNanos(), node::start);
+                }
+            });
+        }
+        TestCluster undated = cluster.formAgain(new Admin.Init());
         pass(60);
-        cluster.load(10, 10);
-        JobInfo full = cluster.completed(backUp(NEWEST, true));
+        undated.load(10, 10);
+        JobInfo full = undated.completed(undated.call(
+                new JobCalls.CreateBackup(undated.newRequestId(), TestCluster.URI, null, false, NEWEST, true)));
         assertThat(archive.manifest(full.id()).firstRestorable()).isLessThan(earlier);
-        cluster.completed(cluster.startFull());
+        undated.completed(undated.startFull());
         TestCluster next = anotherCluster("b", 1);
 
         assertThatThrownBy(() -> next.completed(next.startRestore(earlier, "")))
