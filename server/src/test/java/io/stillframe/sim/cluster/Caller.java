@@ -146,8 +146,7 @@ final class Caller {
 
     void scan(Span span, long asOf, int limit) {
         LongConsumer chosen = asOf == Request.LATEST ? history.beginNow("A scan", span) : _ -> {};
-        // A node of the previous release cannot scan in reverse.
-        Direction direction = upgrades || scans++ % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
+        Direction direction = scans++ % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
         track("scans", client.scan(span, asOf, limit, direction), true, page -> {
             chosen.accept(page.timestamp());
             history.scanned(direction.arrange(page.rows()), direction.covered(span, page.resume()), page.timestamp());
@@ -188,9 +187,15 @@ final class Caller {
             // The history judges whether a write had reason to fail.
             boolean failedWrite =
                     (code == ErrorCode.ERR && kind.equals("writes")) || (upgrades && code == ErrorCode.CROSSGROUP);
+            boolean metOldNode = upgrades
+                    && code == ErrorCode.ERR
+                    && Futures.messageOf(failure).startsWith("a reverse scan");
             if (code == null) {
                 afterEachAnswer.run();
-            } else if (!failedWrite && !OUTAGES.contains(code) && !(usesTimestamp && BAD_TIMES.contains(code))) {
+            } else if (!failedWrite
+                    && !metOldNode
+                    && !OUTAGES.contains(code)
+                    && !(usesTimestamp && BAD_TIMES.contains(code))) {
                 simulator.fail(
                         machine.name() + "'s " + kind + " must not fail with " + Futures.messageOf(failure), failure);
             }
