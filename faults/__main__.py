@@ -131,8 +131,8 @@ def parse_options():
     local.add_argument("--aged", action="store_true", help="no fault or upgrade until GC has run on every node")
     local.add_argument("--continuous", action="store_true",
                        help="also back up continuously, and recover from that on a second cluster, through faults")
-    local.add_argument("--faults", nargs="+", choices=nemesis.FAULTS + nemesis.ISOLATED_FAULTS + nemesis.CLOCK_FAULTS,
-                       metavar="FAULT", help="only these of: %(choices)s")
+    local.add_argument("--faults", nargs="+", metavar="FAULT", help="only these of: %(choices)s",
+                       choices=nemesis.FAULTS + nemesis.ISOLATED_FAULTS + nemesis.CLOCK_FAULTS + nemesis.FURTHER_FAULTS)
 
     serve = command("serve", run_serve, "run one node of a cluster on separate machines, and break it by a timetable")
     serve.add_argument("dir", type=Path, help="the node's data directory")

@@ -1,18 +1,26 @@
 """Each kind of fault. A method breaks its victims and then starts to mend them."""
 
 import concurrent.futures
+import contextlib
+import dataclasses
 import itertools
 import random
 import shutil
 import signal
+import threading
 import time
 
 from faults.local import disks
 from faults.local.cluster import HEAL_SECONDS, FaultyNode
+from faults.local.tripwire import tripwire
+from faults.recorder.reshaper import Reshaper
+from faults.recorder.settings import Settings
 from harness.waits import Failed, persist
 
 # Its peers must have missed it for three seconds.
 DEAD_BEFORE_REBOOT_SECONDS = 8
+# Longer than the receipts of writes last.
+LONG_OUTAGE_SECONDS = 40
 
 
 class Injector:
@@ -22,17 +30,28 @@ class Injector:
         self._new_program = new_program
         self._drills = drills
 
-    def kill(self, victims, change_disk=lambda folder: None):
+    def kill(self, victims, change_disk=lambda folder: None, lasts=None):
         for node in victims:
             node.send_signal(signal.SIGKILL)
         for node in victims:
             node.stop()
             change_disk(node.folder)
-        _let_it_last()
+        (lasts or _let_it_last)()
         for node in victims:
             node.start()
 
     kill_coordinator = kill_all = kill
+
+    def long_outage(self, victims: list[FaultyNode]) -> None:
+        """Every node dies with splits and merges to replay, and once more while it replays them."""
+        reshaper = Reshaper(self._cluster.cli, self._record)
+        for _ in range(2):
+            reshaper.split()
+            reshaper.merge()
+        self.kill(victims, lasts=lambda: time.sleep(LONG_OUTAGE_SECONDS))
+        victims[0].await_listening(HEAL_SECONDS)
+        time.sleep(random.uniform(0, 1))
+        self.kill(victims)
 
     def power_cut(self, victims):
         if pattern := disks.await_file_change(random.choice(victims).folder, seconds=5):
@@ -186,6 +205,49 @@ class Injector:
         cli, node_id = self._cluster.cli, self._cluster.id_of(*victims)
         cli("node", "drain", node_id, timeout=HEAL_SECONDS)
         cli("node", "drain", node_id, "--undo")
+
+    def remove(self, victims: list[FaultyNode]) -> None:
+        """The node must stop by itself, and no other may. An empty one then takes its place."""
+        [node] = victims
+        cli, old_id = self._cluster.cli, self._cluster.id_of(node)
+        cli("node", "drain", old_id, timeout=HEAL_SECONDS)
+        cli("node", "remove", old_id)
+
+        def require_stop() -> None:
+            if node.is_running():
+                raise Failed(f"{node.folder.name} was removed, but still runs")
+
+        persist(require_stop, HEAL_SECONDS)
+        node.stop()
+        disks.erase(node.folder)
+        node.start()
+        self._cluster.await_health()
+
+    def paused_command(self, victims: list[FaultyNode]) -> None:
+        """The node is frozen just as a command reaches it. That copy must do nothing after a later command."""
+        [node] = victims
+        others = [other.address for other in self._cluster.nodes if other is not node]
+        elsewhere = dataclasses.replace(self._cluster.cli, addresses=others)
+        settings, name, frozen = Settings(elsewhere, self._record), "history.max-hold", threading.Event()
+        usual = settings.get(name)
+
+        def freeze() -> None:
+            node.send_signal(signal.SIGSTOP)
+            frozen.set()
+            time.sleep(0.05)
+
+        with tripwire(node.address, name.encode(), freeze) as address:
+            for _ in range(20):  # The command may pick another node.
+                if not frozen.is_set():
+                    with contextlib.suppress(Failed):
+                        dataclasses.replace(elsewhere, addresses=[address, others[0]])("config", "set", name, "99h")
+            persist(lambda: elsewhere("config", "set", name, usual), HEAL_SECONDS)
+            node.send_signal(signal.SIGCONT)
+            _let_it_last()
+        if not frozen.is_set():
+            raise Failed(f"no command went to {node.folder.name}")
+        if settings.get(name) != usual:
+            raise Failed(f"{name} was last set to {usual}, but is {settings.get(name)}")
 
     def empty_disk(self, victims):
         self._lose_data(*victims, disks.erase)

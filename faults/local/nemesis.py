@@ -19,12 +19,14 @@ ISOLATED_FAULTS = ["cut", "cut-one-way", "cut-one-link", "cut-all", "full-disk",
                    "failed-disk", "truncation", "truncation-all"]
 # Only when asked for, since libfaketime slows the nodes down for the whole run.
 CLOCK_FAULTS = ["clock-jump", "clock-jump-restart", "clock-jump-all"]
+# Also only when asked for, so that the usual run stays the same.
+FURTHER_FAULTS = ["long-outage", "remove", "paused-command"]
 # These leave no majority, so clients may get errors. Wrong answers are never excused.
 OUTAGES = {"kill-all", "cut-all", "storm", "power-cut-all", "rolled-back-unseen", "lost-node", "truncation-all",
-           "lost-node-command", "dead-then-reboot", "staggered-start", "overlap"}
+           "lost-node-command", "dead-then-reboot", "staggered-start", "overlap", "long-outage"}
 # Only the victim of one of these may give up its data, and join again under a new id.
 DATA_LOSSES = {"empty-disk", "copied-disk", "rolled-back-disk", "rolled-back-unseen", "damaged-log", "damaged-table",
-               "lost-node", "lost-node-command"}
+               "lost-node", "lost-node-command", "remove"}
 
 
 class Nemesis:
@@ -85,8 +87,10 @@ class Nemesis:
     def _is_possible(self, kind):
         if kind in destinations.FAULTS:
             return destinations.is_possible(kind)
-        if kind in ("drain", "lose-node"):
+        if kind in ("drain", "remove", "lose-node"):
             return len(self._cluster.nodes) > self._cluster.replicas
+        if kind == "paused-command":
+            return not self._cluster.cli.certs
         if kind == "dead-then-reboot":
             return len(self._cluster.nodes) >= 4 and not self._cluster.nodes[0].zone
         return kind != "cut-zone" or self._cluster.nodes[0].zone
