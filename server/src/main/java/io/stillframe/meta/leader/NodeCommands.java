@@ -190,6 +190,7 @@ final class NodeCommands {
             }
         }
         warnings.addAll(drainsThatLeaveTooFew());
+        warnings.addAll(factorThatNeedsMoreNodes());
         warnings.addAll(drainsThatWait(nodes));
         return warnings;
     }
@@ -213,6 +214,16 @@ final class NodeCommands {
             }
         }
         return warnings;
+    }
+
+    /** A cluster may begin too small for the default. */
+    private List<String> factorThatNeedsMoreNodes() {
+        int factor = settings.get().get(Setting.REPLICATION_FACTOR);
+        int nodes = members.all().size();
+        return factor > Math.max(nodes, Settings.DEFAULTS.get(Setting.REPLICATION_FACTOR))
+                ? List.of("replication.factor is %d, but there are only %d nodes; add nodes, or lower it"
+                        .formatted(factor, nodes))
+                : List.of();
     }
 
     /** Nodes can die or be removed after a drain was accepted. */
