@@ -3,7 +3,10 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.client.AsyncClient;
+import io.stillframe.environment.NodeMemory;
+import io.stillframe.flow.MemoryBudget;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -11,6 +14,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Scanned;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -92,6 +96,42 @@ class ContendedTransactionsTest {
                 .distinct()
                 .toList();
         assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void aTransactionWhoseAnchorIsDownStopsOnlyTheFeedsOfItsOwnKeys() {
+        TestCluster five = TestCluster.of(5);
+        five.set("placement.balance", "off");
+        List<Key> keys = five.fill(2).stream().map(Key::of).toList();
+        TestNode holder = five.place(keys.getFirst(), List.of(1, 2, 3));
+        five.place(keys.getLast(), List.of(3, 4, 5));
+        five.runFor(Duration.ofSeconds(2));
+        long from = five.result(five.client().now());
+        MemoryBudget held = holder.process.memory().budget(NodeMemory.Share.TRANSACTIONS);
+        five.newClient(holder).write(putting(keys).withAnchor(keys.getLast()));
+        five.simulator.await("a prepare", Duration.ofSeconds(5), () -> held.heldBytes() > 0);
+        five.withId(4).kill();
+        five.withId(5).kill();
+        five.runFor(Duration.ofSeconds(5));
+        AsyncClient client = five.newClient(holder);
+        Key other = Key.of(keys.getFirst() + "/other");
+        five.result(client.put(other, new byte[1]));
+
+        var ofOther = client.changes(Span.ofPrefix(other), from, 10, Duration.ofSeconds(5));
+        var ofHeld = client.changes(new Span(keys.getFirst(), other), from, 10, Duration.ofSeconds(1));
+
+        five.runFor(Duration.ofSeconds(30));
+        assertThat(ofHeld.state() == Future.State.SUCCESS ? ofHeld.resultNow().resolved() : from)
+                .as("the resolved time of the held key")
+                .isLessThan(from + Duration.ofSeconds(1).toNanos());
+        List<Version> given =
+                ofOther.state() == Future.State.SUCCESS ? ofOther.resultNow().versions() : List.of();
+        KnownIssue.expectedToFail(
+                "the other key's feed",
+                () -> assertThat(given)
+                        .as("the other key's feed")
+                        .map(Version::key)
+                        .containsExactly(other));
     }
 
     /** Sends what the client's {@code run} would, and returns its failure. */
