@@ -82,9 +82,6 @@ public final class Deletions {
             for (String id : evidence.wanted()) {
                 ReadBack reading = readBack(id);
                 ReadBack.require(id, () -> reading.checkAll(executor));
-                if (!archive.merges().proofs().isTrusted(id)) {
-                    ReadBack.require(id, () -> archive.merges().requireEqualToInputs(id, executor));
-                }
             }
             read.addAll(evidence.wanted());
         }
@@ -93,7 +90,7 @@ public final class Deletions {
     public ReadBack readBack(String id) {
         Manifest backup = inventory.manifests().get(id);
         Route alone = new Route(List.of(inventory.manifests().summaryOf(backup)), backup.asOf());
-        return new ReadBack(files.forChecking(backup), new Chain(alone, List.of(backup)));
+        return new ReadBack(archive.merges(), files.forChecking(backup), new Chain(alone, List.of(backup)));
     }
 
     /**

@@ -9,7 +9,6 @@ import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DamagedRecord;
 import io.stillframe.archive.format.DataFiles;
-import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
@@ -19,15 +18,16 @@ import io.stillframe.archive.format.SealedFiles;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,28 +234,26 @@ public final class Merges {
         });
     }
 
-    /** A merged full that equals the chain around it is no worse than that, so an operator may delete the chain. */
-    void requireEqualToInputs(String id, Executor executor) {
-        Manifests manifests = inventory.manifests();
-        BackupSummary full = manifests.summaryOf(manifests.get(id));
-        Route around = inventory.view(Scope.ALL).dependable().chainAround(full);
-        if (around == null) {
-            return;
-        }
-        Fingerprint ofInputs;
-        try {
-            ofInputs = archive.fingerprint(manifests.open(around), Span.ALL, executor);
-        } catch (ArchiveException failure) {
-            if (failure.mayPass()) {
-                throw failure;
-            }
-            // Damaged inputs are no way back.
-            return;
-        }
-        if (!ofInputs.equals(
-                archive.fingerprint(manifests.open(new Route(List.of(full), full.asOf())), Span.ALL, executor))) {
-            throw ArchiveException.refused("it differs from the earlier backups. Delete it, and merge again");
-        }
+    /**
+     * The chains that give a merged full's moment without it: from the last exported full, and then from each merged one
+     * since, oldest first. A later merge repeats the errors of an earlier one, so the first that can be read counts.
+     */
+    Iterator<Route> chainsAround(BackupSummary full) {
+        RestorableTimes all = inventory.view(Scope.ALL).possiblySound();
+        Archive.requireMounted(destination);
+        RestorableTimes exported = all.only(backup -> !MergeId.isMerged(backup.id()));
+        // An exported full may have cured an error of the backups before it.
+        long exportedAt = exported.backupsOf(full.clusterId()).stream()
+                .filter(base ->
+                        base.startsChain() && base.encrypted() == full.encrypted() && base.asOf() <= full.asOf())
+                .mapToLong(BackupSummary::asOf)
+                .reduce(0, Math::max);
+        Stream<RestorableTimes> fromMerged = all.backupsOf(full.clusterId()).stream()
+                .filter(base -> MergeId.isMerged(base.id()) && exportedAt < base.asOf() && base.asOf() < full.asOf())
+                .map(base -> all.only(backup -> !backup.startsChain() || backup.equals(base)));
+        return Stream.concat(Stream.of(exported), fromMerged)
+                .flatMap(among -> Stream.ofNullable(among.chainAround(full)))
+                .iterator();
     }
 
     /** Null for a time in a gap, and for keys that were being restored, whose replicas held rows that backups leave out. */

@@ -3,9 +3,12 @@ package io.stillframe.archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Section;
+import io.stillframe.archive.format.StateHash;
+import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.util.List;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one backup as a restore would, and keeps nothing. It goes by spans, so that many nodes can share it. A failure
  * that cannot be retried means that the backup cannot be restored.
+ *
+ * <p>A merged full must also equal its inputs, span by span. Its proof saw only the versions that were still live.
  */
 public final class ReadBack {
     private static final long PART_BYTES_MIN = 1 << 20;
@@ -24,40 +29,64 @@ public final class ReadBack {
 
     /** The sections that hold some of a span, in order. One thread at a time may use it. */
     public final class Part {
+        private final Span span;
         private final PieceIndex catalog;
+        private final StateHash.Builder hash = new StateHash.Builder();
+        private final @Nullable InputsHash inputs;
 
-        private boolean done;
+        private boolean sectionsDone;
 
         private Part(Span span) {
+            this.span = span;
             catalog = new PieceIndex(files, backup, span);
+            inputs = MergeId.isMerged(backup.id())
+                    ? new InputsHash(
+                            merges, merges.chainsAround(alone.route().backups().getFirst()), span)
+                    : null;
         }
 
-        /** Checks whole sections until they hold this many bytes of keys and values, and says how many they held. */
+        /** Checks whole sections, and then any inputs, for about this many bytes of keys and values, and says how many. */
         public long check(long bytesWanted) {
             long bytes = 0;
-            while (bytes < bytesWanted && !done) {
+            while (bytes < bytesWanted && !sectionsDone) {
                 Section section = catalog.nextSection();
-                done = section == null;
+                sectionsDone = section == null;
                 if (section != null) {
                     files.read(section, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX)
-                            .offerTo(_ -> true);
+                            .offerTo(this::take);
                     bytes += section.logicalBytes();
+                }
+            }
+            if (sectionsDone && inputs != null) {
+                bytes += inputs.advance(bytesWanted - bytes);
+                if (inputs.isDone() && inputs.differsFrom(hash.build())) {
+                    throw ArchiveException.refused("it differs from the backups that it was merged from."
+                            + " Delete the merged fulls since those, or take a full backup");
                 }
             }
             return bytes;
         }
 
         public boolean isDone() {
-            return done;
+            return sectionsDone && (inputs == null || inputs.isDone());
+        }
+
+        private boolean take(VersionView version) {
+            if (inputs != null && span.contains(version.key())) {
+                hash.add(version.toVersion());
+            }
+            return true;
         }
     }
 
+    private final Merges merges;
     private final DataFiles files;
     private final Chain alone;
     private final Manifest backup;
 
     /** The chain has just the one backup. */
-    ReadBack(DataFiles files, Chain alone) {
+    ReadBack(Merges merges, DataFiles files, Chain alone) {
+        this.merges = merges;
         this.alone = alone;
         backup = alone.backups().getFirst();
         this.files = files.of(backup);

@@ -447,6 +447,45 @@ class MergeTest {
         assertThat(History.restore(archive, 300L)).isEqualTo(history.stateAt(300));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProvedMergeReplacesNothingIfItOrAnEarlierOneLostAVersion(boolean mergedAgain) {
+        String wrong = plantMergeThatLacksAVersion("full-100", 250);
+        String proved = mergedAgain ? merge(merger, 251L) : wrong;
+        archive.merges().proofs().record(proved);
+        assertThat(History.restore(archive, 251L)).hasSize(history.stateAt(251).size() - 1);
+
+        assertThatThrownBy(() -> History.prune(archive, History.CLUSTER, 300))
+                .hasMessageContainingAll("nothing was deleted", proved, "differs");
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of("full-100", "inc-100-200"), 0, Runnable::run))
+                .hasMessageContainingAll("nothing was deleted", "differs");
+    }
+
+    @Test
+    void aMergeReplacesDamagedInputsButIsComparedWithTheSoundOnes() {
+        String sound = merge(merger, 150L);
+        String wrong = plantMergeThatLacksAVersion(sound, 250);
+        Stream.of(sound, wrong).forEach(archive.merges().proofs()::record);
+        filesOf("full-100").forEach(destination.files()::remove);
+
+        assertThatThrownBy(() -> History.prune(archive, History.CLUSTER, 300))
+                .hasMessageContainingAll(wrong, "differs");
+        assertThat(History.prune(archive, History.CLUSTER, 200)).containsExactly("full-100");
+    }
+
+    @Test
+    void inputsThatTheStoreCannotReadForNowAreNotTakenForDamaged() {
+        archive.merges().proofs().record(merge(merger, 250L));
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == MemoryDestination.Operation.READ && Layout.belongsTo("full-100", name)) {
+                throw MemoryDestination.outage();
+            }
+        });
+
+        assertThatThrownBy(() -> History.prune(merger, History.CLUSTER, 300)).isInstanceOf(ArchiveException.class);
+        assertThat(History.restore(archive, 100L)).isEqualTo(history.stateAt(100));
+    }
+
     @Test
     void aCollectionThatAnEarlierReleaseMayStillPruneIsRefused() {
         MemoryDestination old = new MemoryDestination();
@@ -484,6 +523,29 @@ class MergeTest {
                 archive, new BackupSpec("doubtful", History.CLUSTER, Kind.FULL, 0, 210, List.of(), Configuration.NONE));
 
         assertThatThrownBy(() -> merge(merger, 250L)).hasMessageContaining("may lack keys");
+    }
+
+    /** The version is still live a moment later, and the last incremental does not bring it back. */
+    private String plantMergeThatLacksAVersion(String base, long asOf) {
+        String id = MergeId.create(base, asOf, random);
+        List<Version> state = new ArrayList<>(history.stateAt(asOf));
+        state.remove(state.stream()
+                .filter(version -> version.timestamp() <= 200)
+                .filter(history.stateAt(asOf + 1)::contains)
+                .findFirst()
+                .orElseThrow());
+        History.backUpExactly(
+                archive,
+                new BackupSpec(
+                        id,
+                        History.CLUSTER,
+                        Kind.FULL,
+                        0,
+                        asOf,
+                        List.of(),
+                        full(asOf).configuration()),
+                state);
+        return id;
     }
 
     /** Merges again and again, with the change at each of the merger's calls in turn. The merge may fail. */

@@ -3,16 +3,24 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.History;
 import io.stillframe.archive.Proof;
 import io.stillframe.archive.Verification;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.MergeId;
+import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.archive.format.SealedFiles;
 import io.stillframe.audit.Mismatches;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -455,6 +463,57 @@ class MergingScheduleTest extends ClusterFixture {
         assertThatThrownBy(() -> cluster.call(new ScheduleCalls.CreateMergingSchedule(
                         new ScheduleCalls.CreateSchedule(1, TestCluster.URI, null, EVERY_MINUTE, null, 0))))
                 .hasMessageContaining("--merge needs");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void theInputsOfAMergeThatLostAVersionStayThoughItIsProved(boolean withWorker) {
+        schedule("0 0 29 2 *", null, Duration.ofSeconds(10), Pace.USUAL, false);
+        if (withWorker) {
+            new SimWorker(simulator, outside);
+        }
+        BackupSummary first = awaitBackup(BackupSummary::startsChain);
+        long asOf = awaitBackup(backup -> backup.asOf() > first.asOf()).asOf();
+        Key lost = TestCluster.key(123);
+        cluster.write(List.of(lost), 200);
+        String wrong = MergeId.create(first.id(), asOf, simulator.random());
+        Configuration saved = Configuration.NONE.withRanges(RangeStarts.NONE).withSoundPast(true);
+        History.backUpExactly(
+                outside,
+                new BackupSpec(wrong, clusterId, Kind.FULL, 0, asOf, List.of(), saved),
+                cluster.acknowledged.stateAt(asOf).stream()
+                        .filter(version -> !version.key().equals(lost))
+                        .toList());
+
+        writeUntil(() -> outside.merges().proofs().isTrusted(wrong));
+        pass(30);
+
+        assertThat(outside.list()).contains(first);
+        assertThat(cluster.status().warnings()).singleElement().asString().contains(wrong, "differs");
+    }
+
+    @Test
+    void nothingIsPrunedOnTheWordOfAWorkerThatDoesNotCompare() {
+        MemoryDestination ofWorker = destination.withoutFaults();
+        SealedFiles reports = outside.merges().withPresentKey();
+        ofWorker.afterEachCall((operation, name) -> {
+            if (operation != MemoryDestination.Operation.READ && name.endsWith(".report")) {
+                JsonNode report = reports.read(name, JsonNode.class);
+                report.findParents("compared_inputs")
+                        .forEach(answer -> ((ObjectNode) answer).remove("compared_inputs"));
+                reports.put(name, report);
+            }
+        });
+        schedule(Duration.ofSeconds(10));
+        SimWorker worker = new SimWorker(simulator, new Archive(ofWorker, null));
+        BackupSummary first = awaitBackup(BackupSummary::startsChain);
+
+        writeUntil(() -> !outside.list().contains(first)
+                || cluster.status().warnings().toString().contains("must be upgraded"));
+        assertThat(outside.list()).contains(first);
+
+        worker.kill();
+        writeUntil(() -> !outside.list().contains(first));
     }
 
     @Test

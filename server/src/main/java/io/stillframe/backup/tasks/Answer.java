@@ -7,7 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** How a {@link Task} ended. */
 public sealed interface Answer {
-    record Done() implements Answer {}
+    /** Version 0.7.0 reads a merged full back without comparing it with its inputs. */
+    record Done(boolean comparedInputs) implements Answer {
+        public Done() {
+            this(false);
+        }
+    }
 
     /**
      * A full that is complete already has no slices.

@@ -8,6 +8,7 @@ import io.stillframe.archive.ReadBack;
 import io.stillframe.archive.Sample;
 import io.stillframe.archive.SampleCheck;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.protocol.Key;
@@ -92,7 +93,7 @@ final class Performer {
             }
             case Task.ReadBack(String id, Span span) -> {
                 ReadBack.Part part = archive.deletions().readBack(id).part(span);
-                yield new Steps(part::check, () -> part.isDone() ? new Answer.Done() : null);
+                yield new Steps(part::check, () -> part.isDone() ? new Answer.Done(MergeId.isMerged(id)) : null);
             }
             case Task.Compare(String clusterId, Sample sample) -> {
                 SampleCheck check = new SampleCheck(archive, clusterId, sample);

@@ -1,5 +1,6 @@
 package io.stillframe.backup.tasks;
 
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.protocol.ErrorCode;
@@ -114,6 +115,13 @@ public final class Spread {
             Trouble why = failure != null
                     ? Trouble.passing(Futures.messageOf(failure))
                     : answer instanceof Answer.Failed failed ? failed.trouble() : null;
+            if (isUncompared(tasks.get(index), answer)) {
+                waiting.add(index);
+                finished.completeExceptionally(new StillframeException(
+                        ErrorCode.UNAVAILABLE,
+                        hand.name() + " must be upgraded to compare a merged full with its inputs"));
+                return;
+            }
             if (why == null) {
                 onDone(hand, index, answer);
                 return;
@@ -125,6 +133,13 @@ public final class Spread {
                 trouble = hand.name() + ": " + why.reason();
             }
         });
+    }
+
+    private static boolean isUncompared(Task task, @Nullable Answer answer) {
+        return task instanceof Task.ReadBack read
+                && MergeId.isMerged(read.backupId())
+                && answer instanceof Answer.Done done
+                && !done.comparedInputs();
     }
 
     private void onDone(Hand hand, int index, Answer answer) {

@@ -3,6 +3,7 @@ package io.stillframe.backup.tasks;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.MergeSlice;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Location;
@@ -156,7 +157,8 @@ public final class TaskHost implements AutoCloseable {
 
     private @Nullable Reservation reserveFor(Task task) {
         return switch (task) {
-            case Task.ReadBack _ -> checkingMemory.tryReserve(BYTES_TO_READ_BACK);
+            case Task.ReadBack read ->
+                checkingMemory.tryReserve(MergeId.isMerged(read.backupId()) ? BYTES_TO_READ_CHAIN : BYTES_TO_READ_BACK);
             case Task.Compare _ -> checkingMemory.tryReserve(BYTES_TO_READ_CHAIN);
             case Task.PlanMerge _, Task.MergeSlice _, Task.CompleteMerge _ ->
                 mergingMemory.tryReserve(BYTES_TO_READ_CHAIN + MergeSlice.FILE_BYTES);

@@ -1,0 +1,30 @@
+# Pruning trusted a proof that can miss an error
+
+**Found by** reading, and shown by tests that plant the error. No real merge or export is known to make one.
+
+**How it showed.** A merged full lacked a version whose key was then overwritten. The audit's pass proved the full, and `--keep` deleted its inputs,
+which were the only right copy of the moments between.
+
+**Cause.** A pass sees only the versions that are still live. `backup delete` compared a merged full with its inputs, but not a proved one, and only
+with the full just before it, which may have the same error. Pruning never compared.
+
+**Fix.** Reading a merged full back now includes the comparison, span by span, for every deletion. It starts from the last exported full, or else from the
+oldest merged one, and from a later one only where that chain is damaged. So a deletion changes no kept moment.
+
+**A mixed cluster.** An answer says whether it compared. If a node or worker of 0.7.0 gets such a task, pruning waits, and `status` names it.
+A metadata leader of 0.7.0 prunes as before.
+
+**Tests.** `MergingScheduleTest.theInputsOfAMergeThatLostAVersionStayThoughItIsProved`, `MergeTest.aProvedMergeReplacesNothingIfItOrAnEarlierOneLostAVersion`
+and the two after it.
+
+**Cost.** Pruning also reads the older full and the incrementals since, so over twice the bytes, and hashes both sides. Such a task reserves 16 MiB on a node, not 3.
+
+**Left.** If an *incremental* lacks such a version, the merge equals its inputs and is still proved. Those moments are as wrong without the merge, and pruning
+takes no right copy of them. `MergingScheduleTest.aFullThatLacksAVersionIsNotProvedThoughItsKeyHasBeenOverwrittenSince` is still expected to fail.
+Only the cluster has that version, and only until it collects it. None of these options was built:
+
+| Option | Why it lost |
+|---|---|
+| A fingerprint of the cluster at each merged full's moment | The nodes would read every key for every full, which merging promises to spare them. `--fingerprint` with `backup verify` does this |
+| The pass reads at the full's moment | The cluster would hold a pass's history: a month at 40 TB |
+| Pruning on the comparison alone, which would come sooner | An incremental's error in a live key would then cost the last right state, before any pass could find it |
