@@ -11,7 +11,7 @@ The files are the same in all four cases. The options were reasoned through.
 | Add the entry | The job may yet be rejected, as after a take-over, and readers may have no right to write |
 | **Read such a backup, and build nothing on it** | Chosen. A manifest is stored only after its files were checked, so its state is exact whatever becomes of its job |
 
-Restores, reads with `--from`, promotions, repairs, `backup verify` and `backup delete` look beyond the log. Incrementals, merges and pruning do not, nor does a
+Restores, reads with `--from`, promotions, repairs, `backup verify` and `backup delete` look beyond the log, and `backup merge` refuses a newest moment that lies there. Incrementals and pruning do not look, nor does a
 standby before its promotion. A barred id, or a manifest without its catalog, is passed over. If a later manifest is damaged or follows
 a gap, the newest state is refused. If the job is discarded under a restore, that restore fails on a missing file.
 
