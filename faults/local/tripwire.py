@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 @contextlib.contextmanager
 def tripwire(address: str, word: bytes, on_word: Callable[[], None]) -> Iterator[str]:
-    """Gives an address that leads to the other. It calls back just before it passes on a request that holds the word."""
+    """Gives an address that leads to the other. It calls back just before it passes the word on."""
     host, port = address.rsplit(":", 1)
 
     def relay(near: socket.socket) -> None:
