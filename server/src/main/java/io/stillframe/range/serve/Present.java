@@ -84,9 +84,10 @@ final class Present {
                 .filter(replica -> !replica.view().holdsLease())
                 .reduce(Present::livelier)
                 .stream();
-        Stream<Replica> metadata = Stream.ofNullable(replicas.get(RangeDescriptor.META_ID))
-                .filter(group -> votersOf(group).equals(votersOf(stuck)));
-        return Stream.concat(followed, metadata).toList();
+        Replica metadata = replicas.get(RangeDescriptor.META_ID);
+        return metadata != null && votersOf(metadata).equals(votersOf(stuck))
+                ? Stream.concat(followed, Stream.of(metadata)).toList()
+                : followed.toList();
     }
 
     private static Set<Integer> votersOf(Replica replica) {
