@@ -13,5 +13,8 @@ refused them once the backlog would take 5 s of their 20. `NodeWindow` also took
 used. It failed: the client still fell that far behind, and in the flood 43 of its writes got `UNKNOWN` or `UNAVAILABLE`. Its
 incrementals also outlasted the retention, and the run was stopped.
 
+**The fault test still fails.** In the one default run with this fix, on four cores of a busy machine, that client fell 11 s behind
+and had 760 refusals. A run before the fix had passed. The two were not made under the same load.
+
 **Left.** A client that stays faster than its keys' round trips must be refused in the end. A cure needs its transactions on one
 key in flight together, and so a new protocol.
