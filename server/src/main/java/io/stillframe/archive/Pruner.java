@@ -6,6 +6,7 @@ import io.stillframe.archive.format.Holds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,12 +57,12 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
                 .filter(backup -> backup.asOf() <= keepFrom && !leaving.contains(backup.id()))
                 .toList();
         Predicate<BackupSummary> isUsable = full -> isWhole(full) && !full.mayLackKeys() && isTrusted.test(full);
-        Function<BackupSummary, List<String>> freedBy =
-                full -> unlocked(replacedBy(full, ofCluster, contents, retention), ofCluster, isLocked, isUsable);
+        Function<BackupSummary, Deletion> freedBy =
+                full -> unlocked(full, replacedBy(full, ofCluster, contents, retention), ofCluster, isLocked, isUsable);
         BackupSummary base = baseAmong(
-                aged, full -> isUsable.test(full) && !freedBy.apply(full).isEmpty(), evidence);
+                aged, full -> isUsable.test(full) && !freedBy.apply(full).ids().isEmpty(), evidence);
         if (base != null) {
-            return new Deletion(freedBy.apply(base), base.asOf(), List.of(base));
+            return freedBy.apply(base);
         }
         List<String> spare = spareMerges(aged, view, retention, isTrusted)
                 .filter(isLocked.negate())
@@ -107,28 +108,46 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
         return backup.startsChain() && backup.restoreOfAllKeysAt(backup.asOf()).isEmpty();
     }
 
-    /** Leaves out each backup that the store has locked, and all before it back to a usable full. */
-    private static List<String> unlocked(
+    /**
+     * Leaves out each backup that the store has locked, and all before it back to a usable full. If older ones go, the locked
+     * backup loses its way round that full. So they go in favour of that one too.
+     */
+    private static Deletion unlocked(
+            BackupSummary base,
             List<String> ids,
             List<BackupSummary> ofCluster,
             Predicate<String> isLocked,
             Predicate<BackupSummary> isUsable) {
         Set<String> replaced = Set.copyOf(ids);
-        List<String> free = new ArrayList<>();
+        Set<String> free = new LinkedHashSet<>();
+        List<BackupSummary> locked = new ArrayList<>();
+        Set<BackupSummary> heirs = new LinkedHashSet<>(List.of(base));
+        BackupSummary nextFull = base;
         BackupSummary lacksItsFull = null;
         for (BackupSummary backup : ofCluster.reversed()) {
             if (lacksItsFull == null && replaced.contains(backup.id())) {
                 if (isLocked.test(backup.id())) {
                     lacksItsFull = backup;
+                    locked.add(backup);
                 } else {
                     free.add(backup.id());
+                    heirs.add(nextFull);
                 }
             }
             if (lacksItsFull != null && backup.encrypted() == lacksItsFull.encrypted() && isUsable.test(backup)) {
+                // A locked full builds on nothing, and its damage must not stop all pruning.
+                nextFull = backup.equals(lacksItsFull) ? base : backup;
                 lacksItsFull = null;
             }
         }
-        return free;
+        if (!locked.isEmpty() && !free.isEmpty()) {
+            // One that followed rounds builds on the incremental that has replaced them, which ends after it.
+            new RestorableTimes(ofCluster)
+                    .only(backup -> !backup.startsChain() || !free.contains(backup.id()))
+                    .linksTo(locked)
+                    .forEach(link -> free.remove(link.id()));
+        }
+        return new Deletion(List.copyOf(free), base.asOf(), heirs);
     }
 
     /**

@@ -121,6 +121,34 @@ class BucketRulesTest {
                 .containsExactly("full-200", "inc-200-250", "inc-250-300", "full-500");
     }
 
+    @Test
+    void aHeldIncrementalKeepsALaterOneThatHasReplacedTheRoundsBeforeIt() {
+        history.backUp(archive, History.incremental(150, 160));
+        assertThat(History.fold(archive, 300)).containsExactly(ROUND.id());
+        putUnderLegalHold("inc-150-160");
+
+        assertThat(History.prune(archive, History.CLUSTER, 300)).containsExactly("full-50");
+
+        assertThat(History.restore(archive, 160L)).isEqualTo(history.stateAt(160));
+    }
+
+    @Test
+    void aHeldIncrementalIsNotLeftToADamagedFull() {
+        history.backUp(archive, History.incremental(170, 250), History.full(300));
+        store.objects.forEach((name, content) -> {
+            if (name.contains("full-200/") && name.endsWith(".data")) {
+                content[content.length / 2] ^= 1;
+            }
+        });
+        putUnderLegalHold("inc-170-250");
+        List<BackupSummary> before = archive.list();
+
+        assertThatThrownBy(() -> History.prune(archive, History.CLUSTER, 400))
+                .hasMessageContainingAll("full-200", "damaged");
+
+        assertThat(archive.list()).isEqualTo(before);
+    }
+
     private void putUnderLegalHold(String id) {
         store.rule = request -> {
             if (request.is("HEAD")) {
