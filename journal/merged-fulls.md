@@ -127,3 +127,6 @@ took 67 s, against 17 s in the run before, and ended just after the last day. We
 To tell a leak from a late pruning, the same build then ran with `--merge --continuous --days 5`, and without `--every-backup`. **It failed too,** on disk use alone: 46, 86, 89, 92 and 157 MB.
 Its ten restores were exact, and four of five merges outlived their worker. The last day's pruning came about 10 s after the day was measured. In both late days the metadata
 leader had been killed during a proof, and the next worker took over 20 s to appear.
+
+[The comparison with the inputs](bugs/pruning-trusts-a-proof-that-can-miss-an-error.md) comes on top of the proof, so it makes pruning no earlier. With it, one run of `--merge --continuous`
+on three cores of a busy machine **failed** before its restores: only one of its two merges had lost its worker. The collection had 34, 112 and 122 MB.
