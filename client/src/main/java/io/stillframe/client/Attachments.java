@@ -123,6 +123,19 @@ final class Attachments {
                 old.pin().explainStay("it follows a restore only once no node of its own cluster answers");
                 return CompletableFuture.allOf();
             }
+            return moveUnlessRivalled(old, origin);
+        });
+    }
+
+    private CompletableFuture<Void> moveUnlessRivalled(Attachment old, Origin origin) {
+        return originSearch.rivalOf(origin).thenCompose(rival -> {
+            if (rival.isPresent()) {
+                old.pin()
+                        .explainStay(
+                                "clusters %s and %s are both declared its successor; run `stillframe declare-successor --undo` on one"
+                                        .formatted(origin.clusterId(), rival.get()));
+                return CompletableFuture.allOf();
+            }
             return move(old, origin);
         });
     }

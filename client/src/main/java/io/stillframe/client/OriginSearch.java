@@ -2,12 +2,19 @@ package io.stillframe.client;
 
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.FindOrigin;
+import io.stillframe.protocol.Origin;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Asks the nodes of other clusters where theirs came from. It lives on the client's loop. */
 final class OriginSearch {
@@ -19,7 +26,9 @@ final class OriginSearch {
     private final ClientEnvironment environment;
     private final Loop loop;
     private final Function<FindOrigin.Reply, CompletableFuture<Void>> onFound;
-    private boolean busy;
+
+    /** Where nodes of other clusters have been met since the present search began. */
+    private final Set<String> strangers = new TreeSet<>();
 
     OriginSearch(
             ClientEnvironment environment, Loop loop, Function<FindOrigin.Reply, CompletableFuture<Void>> onFound) {
@@ -30,14 +39,28 @@ final class OriginSearch {
 
     /** Does nothing until shortly after the last answer has been acted on. A failure needs no retry, since the node will be dialled again. */
     void ask(String address) {
-        if (busy) {
-            return;
+        if (strangers.add(address) && strangers.size() == 1) {
+            findAt(address)
+                    .thenCompose(onFound)
+                    .whenComplete((unused, unusedFailure) -> loop.schedule(PAUSE, strangers::clear));
         }
-        busy = true;
+    }
+
+    /** Another cluster that this search has met, and that was declared the successor of the same one. */
+    CompletableFuture<Optional<String>> rivalOf(Origin origin) {
+        return Futures.all(List.copyOf(strangers).stream()
+                        .map(address -> findAt(address).exceptionally(unused -> new FindOrigin.Reply(null, null)))
+                        .toList())
+                .thenApply(replies -> replies.stream()
+                        .flatMap(reply -> Stream.ofNullable(reply.origin()))
+                        .filter(other -> other.restoredFrom().equals(origin.restoredFrom()))
+                        .map(Origin::clusterId)
+                        .filter(id -> !id.equals(origin.clusterId()))
+                        .findFirst());
+    }
+
+    private CompletableFuture<FindOrigin.Reply> findAt(String address) {
         RpcCaller caller = new RpcCaller(environment, loop, Self.CLIENT);
-        caller.call(address, new FindOrigin(), TIMEOUT)
-                .whenComplete((unused, unusedFailure) -> caller.close())
-                .thenCompose(onFound)
-                .whenComplete((unused, unusedFailure) -> loop.schedule(PAUSE, () -> busy = false));
+        return caller.call(address, new FindOrigin(), TIMEOUT).whenComplete((unused, unusedFailure) -> caller.close());
     }
 }

@@ -210,6 +210,30 @@ class DisasterTest extends ClusterFixture {
     }
 
     @Test
+    void aClientThatReachesTwoSuccessorsFollowsNeitherUntilOneIsUndone() {
+        List<TestCluster> spares = List.of(anotherCluster("spare", 1), anotherCluster("rival", 1));
+        AsyncClient client = cluster.newClient(_ -> ClientOptions.of(spares.stream()
+                        .map(spare -> spare.nodes.getFirst().address())
+                        .toList())
+                .withCluster(lostCluster)
+                .withFollowRestore(followed::add));
+        cluster.nodes.forEach(node -> node.process().kill());
+        spares.forEach(spare -> spare.completed(spare.startRestore(NEWEST, "")));
+        declareSuccessor(spares.getFirst());
+        Origin kept = declareSuccessor(spares.getLast());
+
+        assertThatThrownBy(() -> cluster.await(() -> client.get(key(0)))).hasMessageContaining("both declared");
+        assertThat(followed).isEmpty();
+
+        spares.getFirst().call(new RecoveryCalls.DeclareSuccessor(true));
+        spares.getLast().until(FindOrigin::new, _ -> {
+            cluster.await(() -> client.get(key(0)).handle((_, _) -> true));
+            return !followed.isEmpty();
+        });
+        assertThat(followed).containsExactly(kept);
+    }
+
+    @Test
     void aClientThatHasFollowedRefusesTheTimestampsOfItsFormerCluster() {
         TestCluster spare = anotherCluster("spare", 1);
         AsyncClient client = cluster.newClient(options -> ClientOptions.of(Stream.concat(
