@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.UnsettledPeriod;
@@ -376,6 +377,46 @@ class WallClockTest {
         cluster.runFor(Duration.ofSeconds(20));
 
         assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(2));
+    }
+
+    @Test
+    void clocksThatAreAYearAheadAtAStartChangeNothingIfTheyAreSetInTime() {
+        assertPassingErrorAtAStartIsIgnored(Duration.ofDays(365));
+    }
+
+    @Test
+    void norDoClocksThatAreHoursAhead() {
+        KnownIssue.expectedToFail("error of cluster time", () -> assertPassingErrorAtAStartIsIgnored(JUMP));
+    }
+
+    @Test
+    void anOutageOfAYearIsBelievedAfterTenMinutes() {
+        TestCluster cluster = startedAgainWith(Duration.ofDays(365));
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("off for 365 days"));
+
+        cluster.runFor(Duration.ofMinutes(9));
+
+        assertThat(offBy(cluster, cluster.nodes.getFirst())).isLessThan(Duration.ofSeconds(1));
+    }
+
+    private static void assertPassingErrorAtAStartIsIgnored(Duration error) {
+        TestCluster cluster = startedAgainWith(error);
+        setWallErrors(cluster.nodes, Duration.ZERO);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(offBy(cluster, cluster.nodes.getFirst()))
+                .as("error of cluster time")
+                .isLessThan(Duration.ofSeconds(1));
+    }
+
+    private static TestCluster startedAgainWith(Duration wallError) {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.put("k", "old");
+        switchOff(cluster);
+        setWallErrors(cluster.nodes, wallError);
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofMinutes(2));
+        return cluster;
     }
 
     private static List<UnsettledPeriod> unsettled(TestCluster cluster) {

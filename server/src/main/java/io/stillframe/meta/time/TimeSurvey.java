@@ -7,6 +7,7 @@ import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.WallLead;
 import io.stillframe.range.peer.Partners;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -176,6 +177,11 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
         }
         // The members alone may see a lead that a majority of all nodes does not. No jump would ever end that.
         return isAhead(wallTime()) ? Math.min(leadNanos, dueNanos) : 0;
+    }
+
+    /** For how long a cluster that starts was off, by the wall clocks. It is 0 for a new cluster, and one that ran on. */
+    Duration outage() {
+        return binding().isEmpty() ? Duration.ZERO : Duration.ofNanos(jumpNanos(0));
     }
 
     /** Whether most of these nodes' wall clocks show about this time. */

@@ -64,6 +64,9 @@ public final class Timekeeper {
     /** Longer than an attempt takes from its trial to its binding. */
     private static final long RIVALRY_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** Clocks that show a longer outage are more likely to be wrong than right. */
+    private static final Duration LIKELY_OUTAGE_MAX = Duration.ofDays(90);
+
     private final Cluster cluster;
     private final RandomGenerator random;
     private final SavedTimelines disk;
@@ -94,6 +97,7 @@ public final class Timekeeper {
 
     private long unmeasuredNanos;
     private boolean wallClocksDiffered;
+    private OptionalLong unlikelySinceNanos = OptionalLong.empty();
 
     /** The timelines that were last found to have all stopped, and when that was first seen. */
     private List<Charter> stopped = List.of();
@@ -247,6 +251,7 @@ public final class Timekeeper {
                         List.copyOf(declaredLost),
                         random,
                         this::hasOutlivedHoldover,
+                        this::believesOutage,
                         this::hasRival,
                         standing.dueJumpNanos())
                 .run()
@@ -276,6 +281,16 @@ public final class Timekeeper {
         int turn = Math.min(survey.answering().indexOf(cluster.nodeId()), Charter.MEMBERS_MAX);
         return nowNanos - stoppedSinceNanos
                 > Timelines.HOLDOVER.plus(HOLDOVER_STAGGER.multipliedBy(turn)).toNanos();
+    }
+
+    /** An unlikely one gets the probation of a jump, in which NTP or an operator can set the clocks. */
+    private boolean believesOutage(Duration outage) {
+        if (outage.compareTo(LIKELY_OUTAGE_MAX) <= 0) {
+            return true;
+        }
+        long nowNanos = cluster.loop().nanoTime();
+        unlikelySinceNanos = OptionalLong.of(unlikelySinceNanos.orElse(nowNanos));
+        return nowNanos - unlikelySinceNanos.getAsLong() > WallLead.PROBATION.toNanos();
     }
 
     private boolean hasRival(long timeline) {

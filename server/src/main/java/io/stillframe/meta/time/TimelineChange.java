@@ -71,6 +71,7 @@ final class TimelineChange {
     private final Roster roster;
     private final RandomGenerator random;
     private final Predicate<TimeSurvey> outlivedHoldover;
+    private final Predicate<Duration> believesOutage;
     private final LongPredicate hasRival;
     private final long dueJumpNanos;
     private final List<Integer> nodes;
@@ -84,6 +85,7 @@ final class TimelineChange {
      * @param dead see {@link TimeSurvey#dead}
      * @param lost the nodes that an operator says are gone for good
      * @param outlivedHoldover whether every timeline in a survey has long stopped; asked when there is no other proof
+     * @param believesOutage whether time may start from wall clocks that show so long an outage
      * @param hasRival whether this node has lately been asked to measure any timeline but the given one
      * @param dueJumpNanos how far this node has for long seen the wall clocks ahead, or 0
      */
@@ -94,12 +96,14 @@ final class TimelineChange {
             List<Integer> lost,
             RandomGenerator random,
             Predicate<TimeSurvey> outlivedHoldover,
+            Predicate<Duration> believesOutage,
             LongPredicate hasRival,
             long dueJumpNanos) {
         this.cluster = cluster;
         this.roster = roster;
         this.random = random;
         this.outlivedHoldover = outlivedHoldover;
+        this.believesOutage = believesOutage;
         this.hasRival = hasRival;
         this.dueJumpNanos = dueJumpNanos;
         this.nodes = roster.nodes();
@@ -122,6 +126,10 @@ final class TimelineChange {
     }
 
     private CompletableFuture<Void> replace(TimeSurvey before) {
+        require(
+                believesOutage.test(before.outage()),
+                "by the wall clocks the cluster was off for " + before.outage().toDays()
+                        + " days, which is believed only after ten minutes. If they are wrong, set them now, or keys and history expire for good");
         List<Charter> old = before.binding();
         long count = old.isEmpty() ? 0 : old.getLast().id() >> RANDOM_ID_BITS;
         // Of two at once the higher id stays. If that were a provisional one, the other would make its time final.
