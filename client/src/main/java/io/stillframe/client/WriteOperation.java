@@ -131,7 +131,9 @@ final class WriteOperation<T> extends Operation<T> {
             return false;
         }
         long leftNanos = Math.max(0, lastChanceNanos - dispatcher.loop.nanoTime());
-        long lateNanos = issuedAt + Limits.RETRY_WINDOW_NANOS - connection.nodeTimeIn(leftNanos);
+        long expiry = issuedAt + Limits.RETRY_WINDOW_NANOS;
+        long lateNanos =
+                expiry + 2 * Request.Attempt.slackNanos(expiry, firstSentAt) - connection.nodeTimeIn(leftNanos);
         if (lateNanos < 0) {
             return true;
         }

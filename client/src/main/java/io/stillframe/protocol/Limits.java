@@ -29,5 +29,8 @@ public final class Limits {
     /** A timestamp further ahead of a node's clock than this is refused as being in the future. */
     public static final long CLOCK_ALLOWANCE_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** A client reckons cluster time this much too slowly, so that it never gains on it. */
+    public static final long CLIENT_CLOCK_LOSES_ONE_IN = 500;
+
     private Limits() {}
 }

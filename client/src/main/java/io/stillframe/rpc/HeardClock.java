@@ -1,11 +1,10 @@
 package io.stillframe.rpc;
 
+import io.stillframe.protocol.Limits;
 import io.stillframe.runtime.Loop;
 
 /** A clock that runs on from the highest reading it has heard, a little slowly, so that it never gains on the cluster. */
 final class HeardClock {
-    private static final long LOSES_ONE_IN = 500;
-
     private final Loop loop;
     private long reading;
     private long heardNanos;
@@ -43,7 +42,7 @@ final class HeardClock {
 
     /** What it has lost on purpose since it last heard a reading. */
     long lagNanos() {
-        return (loop.nanoTime() - confirmedNanos) / LOSES_ONE_IN;
+        return (loop.nanoTime() - confirmedNanos) / Limits.CLIENT_CLOCK_LOSES_ONE_IN;
     }
 
     boolean hasHeardWithin(long nanos) {
@@ -52,6 +51,6 @@ final class HeardClock {
 
     private long at(long nanos) {
         long elapsed = nanos - heardNanos;
-        return reading + elapsed - elapsed / LOSES_ONE_IN;
+        return reading + elapsed - elapsed / Limits.CLIENT_CLOCK_LOSES_ONE_IN;
     }
 }

@@ -38,4 +38,9 @@ public interface Self {
 
     /** Cluster time on this node. */
     long now();
+
+    /** By how much that time has been set back, in all. */
+    default long lostNanos() {
+        return 0;
+    }
 }

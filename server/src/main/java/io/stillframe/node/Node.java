@@ -208,6 +208,12 @@ public final class Node implements Self, OwnNode {
         return ranges == null ? 0 : ranges.now();
     }
 
+    @Override
+    public long lostNanos() {
+        Ranges ranges = ranges();
+        return ranges == null ? 0 : ranges.timelines().clock().lostNanos();
+    }
+
     private List<Integer> awaitedNodes() {
         return services.isDone() ? services.resultNow().awaitedNodes() : List.of();
     }

@@ -27,6 +27,7 @@ final class Transaction {
     final Part whole;
     private final Coordinator coordinator;
     private final Consumer<Response> reply;
+    private final long lostBeforeNanos;
     private @Nullable Try current;
     private KeyLines.@Nullable Place place;
     private long serial;
@@ -41,6 +42,7 @@ final class Transaction {
         this.anchor = attempt.routingKey();
         this.whole = Part.whole(attempt.write());
         this.reply = reply;
+        this.lostBeforeNanos = coordinator.clock.lostNanos();
     }
 
     void begin(long serial) {
@@ -124,7 +126,9 @@ final class Transaction {
 
     /** Its client then hears in time that nothing was written. */
     void giveUpIfExpired() {
-        if (answered || coordinator.clock.now() <= attempt.expiry()) {
+        boolean expired = coordinator.clock.now() > attempt.expiry()
+                || attempt.isOutdatedBy(coordinator.clock.lostNanos() - lostBeforeNanos);
+        if (answered || !expired) {
             return;
         }
         if (current != null) {

@@ -50,6 +50,7 @@ final class ServerConnection implements Network.Receiver {
     private final Connection connection;
     private final Pass pass;
     private final LongSupplier clock;
+    private final long lostBeforeNanos;
     private final BiConsumer<Request, Consumer<Response>> ranges;
     private final Backlogs.Parts backlogs;
     private final Responder ownLoop = new Responder();
@@ -65,6 +66,7 @@ final class ServerConnection implements Network.Receiver {
         this.connection = connection;
         pass = server.guard.passFor(connection.peer(), connection.peerAddress());
         clock = server.self::now;
+        lostBeforeNanos = server.self.lostNanos();
         ranges = server::serve;
         backlogs = server.backlogs.new Parts();
     }
@@ -227,6 +229,13 @@ final class ServerConnection implements Network.Receiver {
     }
 
     private void onRequest(long id, Request request, Executor responder) {
+        if (request instanceof Request.Attempt attempt
+                && attempt.isOutdatedBy(server.self.lostNanos() - lostBeforeNanos)) {
+            // It may be dated by a reading from before the clock went back. A new connection has none.
+            phase = Phase.CLOSED;
+            connection.close();
+            return;
+        }
         int size;
         try {
             size = check(request);
