@@ -34,4 +34,17 @@ holds back clients of 0.6.0. A new client does not follow a cluster of 0.6.0, wh
 
 **Cost.** One more step in both runbooks. Whoever keeps to the old ones must restart their applications.
 
-**Left.** An operator can declare two clusters, since neither knows of the other. A client then takes the first that it reaches.
+## Two successors
+
+**Found by** reading. An operator can declare two clusters, since neither knows of the other. A client took the first that it reached.
+
+**Fix.** Before it moves, a client asks every other cluster that it has met at its addresses. If two are declared, it follows neither, and its error names both.
+Only the client changes, so it works with nodes of 0.7.0. The test is `DisasterTest.aClientThatReachesTwoSuccessorsFollowsNeitherUntilOneIsUndone`.
+
+**Cost.** One more round of calls before a move.
+
+**No fix is possible** where two clusters restore from copies of a collection, and each client reaches only one. Each side then sees exactly a right recovery.
+The same holds for groups of empty nodes that never hear of each other: to each, `init` is that of a whole deployment.
+
+**Open.** Two clusters that restore from one collection could claim the succession there. That would also stop a second declaration after some clients have moved.
+We had no time to try it. It would need the right to write to the collection.

@@ -27,3 +27,11 @@ these libraries, would break programs that are right, and the new connection may
 Since 0.7.0 it also shows [a payment that is safe](../write-deadlines.md) with any library, and the guarantees list this as an assumption.
 
 **Tests.** `LettuceReconnectTest` shows both effects, and that the setting ends them. `PaymentTest` sends the payment with Lettuce's defaults.
+
+## A write that a proxy holds up
+
+**No fix is possible** here either. In one history a program sends `SET k 1`, gives up, and sets `k` to 2 on a new connection, and a proxy then delivers the first command.
+In the other, one program sets `k` to 2, and a second then sends `SET k 1` and closes. The nodes get the same bytes at the same times, since a Redis command has no date
+and no sender. The first history must end with 2, and the second with 1.
+
+Only the client can add what is missing, and `DEADLINE` lets it (`DeadlineTest`).

@@ -26,4 +26,9 @@ have expired before it was sent, and a lost answer would have become `UNKNOWN`. 
 **Cost.** One round trip for the first write after fifty timeouts of silence. A read waits for those of its range's writes that are
 [past their deadline when it arrives](short-timeout-writes-starve-reads.md). An interrupted thread waits for its write. A retry on a full disk gets `UNKNOWN` at the timeout, and not at once.
 
-**Left.** A write whose client or Redis connection is closed can land until its timeout, since nobody is left to wait.
+**No fix is possible** for a write whose client has died, or whose Redis connection has closed. It can land until its timeout. The news of the close travels behind
+the write, or not at all. So a node receives the same bytes as from a client that still waits, whose write it must apply. Nor can a later read wait for it, since no node may
+have heard of it yet. Every read would have to wait a whole timeout.
+
+What a node or client can know is acted on. `close()` waits for sent writes, and a gateway drops a closed connection's writes that no leader has taken.
+`EndedWriteTest` shows both.

@@ -15,8 +15,8 @@ Nothing stored or sent changes, so in a mixed cluster each upgraded node has the
 
 **Cost.** Four bytes for each entry, and a CRC32C for each hit. It was not timed.
 
-**Still open.** A value can change in a memtable or in a buffer on its way out. A changed key or index of the cache can hide an entry from an update, though the
-entry is then not found by reads either. A write that was misapplied is served for about a second. Reading two replicas for every get would close these,
+**Still open.** A value can change in a memtable or in a buffer on its way out.
+A write that was misapplied is served for about a second. Reading two replicas for every get would close these,
 at a round trip each. We had no time to try it.
 
 **No fix is possible** for `range trust --uncompared`. It is used when one copy is left. A sound copy of one history and a damaged copy of another can have the same bytes,

@@ -22,5 +22,22 @@ at most 1.2 s, holds up no retry at the default timeout. The highest clock heard
 **Cost.** A write rides out 18 s of a 20 s timeout once it has been sent. One that is unanswered when cluster time loses more than
 that margin ends in `UNKNOWN`. The first write to a node after fifty timeouts of silence from it takes one more round trip.
 
-**Left.** A client cannot know of a clock that is set back while the attempt is on its way to that same process. That takes a
-running node which was cut off while most others rebooted with slow clocks, and which rejoins and leads within the write's timeout.
+## A clock that goes back while the attempt is on its way
+
+**Found by** reading, and then shown on real processes of 0.7.0. A node was cut off, and so was a Java client's put to it. The other two rebooted with slow
+clocks, were given `node lost`, and lost 39 s. The first rejoined and got the lease. The put then overwrote a write that was made after its `UNKNOWN`.
+
+**Cause.** The client cannot know of that change, and the node took no note of it.
+
+**Fix.** A node counts by how much its stamps have fallen behind the times that it showed. If that has grown by over a hundredth of an attempt's life since
+its connection opened, the node closes the connection, and the client reckons anew. An attempt that waits inside the node
+is sent back by the same rule. A retry leaves room for both hundredths.
+
+**Options that lost,** by reasoning. Closing all connections at any loss would do so at each change of timeline, which can lose milliseconds. Naming the timeline in
+each attempt would refuse writes at each change too, and would not cover older clients.
+
+**In a mixed cluster** upgraded nodes have the fix, for clients of any release. An older client's retry may lack the room, and land up to a fiftieth of its timeout late.
+
+**Test.** `ClockSetBackTest`. No test has an attempt wait inside the node as the clock goes back.
+
+**Cost.** One reconnection. At the default timeout a retry suits a node that lags by 1.6 s, where it was 2 s.

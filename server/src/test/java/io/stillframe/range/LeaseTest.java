@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -57,6 +58,21 @@ class LeaseTest {
         cluster.run(2900);
 
         assertThat(cluster.holdsLease(cluster.node(1), "k")).isFalse();
+    }
+
+    @Test
+    void aLeaseRunsOutInAPauseThatNoClockCounts() {
+        cluster.put("k", "old");
+        cluster.cutOff(1);
+        cluster.node(1).process.pauseUnseen(Duration.ofSeconds(3).toNanos());
+        cluster.run(3100);
+
+        assertThat(List.of(cluster.node(2), cluster.node(3))).anyMatch(node -> cluster.holdsLease(node, "k"));
+        KnownIssue.expectedToFail(
+                "former lease",
+                () -> assertThat(cluster.holdsLease(cluster.node(1), "k"))
+                        .as("former lease")
+                        .isFalse());
     }
 
     @Test

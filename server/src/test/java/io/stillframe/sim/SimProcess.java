@@ -20,7 +20,7 @@ public final class SimProcess implements Environment {
 
     private final Simulator simulator;
     private final SimMachine machine;
-    private final long clockOriginNanos;
+    private long clockOriginNanos;
     private final int rangeLoops;
     private final List<Consumer<Boolean>> whenEnded = new ArrayList<>();
     private final Map<String, Long> stalledUntilNanos = new LinkedHashMap<>();
@@ -140,6 +140,13 @@ public final class SimProcess implements Environment {
         long wakesAt = Math.max(wakesAtNanos, steadyNanos() + nanos);
         suspendedNanos += wakesAt - Math.max(steadyNanos(), wakesAtNanos);
         wakesAtNanos = wakesAt;
+        pause(nanos);
+    }
+
+    /** As by a hypervisor that hides the pause from the steady clock. */
+    public void pauseUnseen(long nanos) {
+        long before = steadyNanos();
+        simulator.after(nanos - 1, () -> clockOriginNanos -= steadyNanos() - before);
         pause(nanos);
     }
 

@@ -1,0 +1,22 @@
+# Wall clocks that were ahead at a start were believed for good
+
+**Open** for errors of up to 90 days.
+
+**Found by** reading, and then shown on real processes of 0.7.0. Three nodes rebooted with clocks a year ahead, which were set right seconds later. A key with
+a day to live was gone, and cluster time stayed a year ahead.
+
+**Cause.** A cluster that starts has only its wall clocks to tell how long it was off.
+
+**Fix.** An outage of over 90 days gets the probation of a jump. For ten minutes the cluster does not take up that time, and `status` and the log say why. If the clocks
+are set meanwhile, it starts at once, and nothing has expired. No message changes. In a mixed cluster a node of 0.7.0 still starts the time at once.
+
+**Tests.** `WallClockTest.clocksThatAreAYearAheadAtAStartChangeNothingIfTheyAreSetInTime`, and the two after it. One of those shows the open part.
+
+**Cost.** A cluster that really was off for so long takes no writes for ten minutes.
+
+**No rule can cover every error.** Clocks that are a day ahead after a short outage leave the same disks and readings as right clocks after a day's outage.
+Keys must live on in the first case, and expire in the second. Likewise, clocks that are slow by just the length of an outage look like a short outage, so `--as-of` cannot
+refuse those times of day. A node can only wait or ask in both cases. The 90 days are a judgement: a shorter limit would prolong real outages.
+
+**Also open.** Clocks that stay ahead for ten minutes are believed, at a start or not. Nodes cannot tell that from clocks that were slow and have been set. An operator could be
+asked to confirm a large jump. We had no time to try that.
