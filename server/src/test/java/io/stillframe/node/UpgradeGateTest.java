@@ -100,6 +100,7 @@ class UpgradeGateTest {
     @Test
     void noFeedAsksAnEarlierReleaseForChanges() {
         found(Release.V0_6_0);
+        cluster.awaitServing();
 
         assertThatThrownBy(() -> cluster.call(new ReadChanges(Span.ALL, 1, null, 1, false)))
                 .hasMessageContaining("finish the upgrade first");
