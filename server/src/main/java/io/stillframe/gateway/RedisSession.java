@@ -5,6 +5,8 @@ import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.StillframeException;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one connection's requests into operations, in the order in which they arrived. */
@@ -16,6 +18,13 @@ final class RedisSession {
 
     /** Held memory counts overheads too. The store applies the exact limit on a request when EXEC sends it. */
     private static final long TRANSACTION_BYTES_MAX = 2L * Limits.REQUEST_BYTES_MAX;
+
+    /**
+     * Clients go on as if these had run. So they pass also while the node cannot vouch for a user's rights, which are
+     * checked for each queued command, and again beneath EXEC.
+     */
+    private static final Set<Command> DELIMITERS =
+            EnumSet.of(Command.MULTI, Command.EXEC, Command.DISCARD, Command.UNWATCH);
 
     private final GatewayState gateway;
     private final ConnectionCommands connection;
@@ -114,11 +123,15 @@ final class RedisSession {
     }
 
     private void requireRole(Command command) {
+        boolean delimits = DELIMITERS.contains(command);
+        if (delimits && !pass.isVoid()) {
+            return;
+        }
         try {
             pass.requireRole(command.access == Command.Access.WRITE ? Role.WRITE : Role.READ, command.name());
         } catch (StillframeException refusal) {
             // Nobody without rights keeps one of the node's connections.
-            ended = pass.isVoid();
+            ended = delimits || pass.isVoid();
             throw Refusal.of(refusal);
         }
     }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.stillframe.access.Guard;
+import io.stillframe.access.User;
 import io.stillframe.client.ScanPage;
+import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
@@ -17,18 +20,44 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class SequencerTest {
+    @Test
+    void aTransactionIsWholeAndEndsWhicheverOfItsCommandsMeetLapsedRights() {
+        for (String last : List.of("EXEC", "DISCARD")) {
+            List<String> commands = List.of("MULTI", "SET a 1", "SET b 1", last);
+            for (int lapses = 0; lapses < 1 << commands.size(); lapses++) {
+                AtomicBoolean current = new AtomicBoolean();
+                Pipeline pipeline = new Pipeline(current::get);
+                for (int i = 0; i < commands.size(); i++) {
+                    current.set((lapses & (1 << i)) == 0);
+                    pipeline.send(commands.get(i));
+                }
+                boolean confirmed = pipeline.replies.getLast().startsWith("*2");
+                current.set(true);
+                pipeline.send("EXISTS a b");
+
+                assertThat(pipeline.replies).endsWith(confirmed ? ":2" : ":0");
+                // MULTI alone touches no key, so a lapse that meets only it does no harm.
+                assertThat(confirmed).isEqualTo(lapses <= 1 && last.equals("EXEC"));
+            }
+        }
+    }
+
     @Test
     void pipelineAnswersAsIfRunOneAtATimeWhateverOrderTheStoreWorksIn() {
         for (int seed = 0; seed < 2000; seed++) {
@@ -168,12 +197,22 @@ class SequencerTest {
 
     private static final class Pipeline {
         final List<String> replies = new ArrayList<>();
-        private final RedisSession session =
-                new RedisSession(new GatewayState(GatewayLimits.defaults()), Role.WRITE, "test");
+        private final RedisSession session;
         private final Sequencer scheduler;
 
         Pipeline(Backend backend) {
+            session = new RedisSession(new GatewayState(GatewayLimits.defaults()), Role.WRITE, "test");
             scheduler = new Sequencer(backend);
+        }
+
+        /** That of a named user who may write every key. */
+        Pipeline(BooleanSupplier rightsAreCurrent) {
+            Guard guard = Guard.withoutLog();
+            guard.setUsers(Map.of("ann", new User(List.of(), List.of(Key.EMPTY), false, false)));
+            guard.serveUsersWhile(rightsAreCurrent);
+            GatewayState gateway = new GatewayState(GatewayLimits.defaults(), guard, RequestWatcher.NONE);
+            session = new RedisSession(gateway, new Bearer.NamedUser("ann"), "test");
+            scheduler = new Sequencer(new GuardedBackend(new MemoryBackend(), session.pass()));
         }
 
         void send(String... commands) {
