@@ -167,6 +167,11 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
+    public long steadyNanos() {
+        return config.environment().steadyNanos();
+    }
+
+    @Override
     public DiskUse diskUse() {
         return frontDoor.disk();
     }

@@ -168,6 +168,44 @@ class UsersTest {
         KnownIssue.expectedToFail("not to be null", () -> assertThat(refusal).isNotNull());
     }
 
+    @Test
+    void theTimeForWhichNodesAreSuspendedCountsAgainstTheirRights() {
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        cut(holders, others(holders));
+        holders.forEach(node -> node.suspend(Duration.ofMinutes(1)));
+        long wakeNanos = cluster.simulator.nowNanos() + Duration.ofMinutes(1).toNanos();
+        ask(others(holders).getFirst(), new RevokeUser("ann"));
+
+        cluster.runFor(Duration.ofNanos(wakeNanos - cluster.simulator.nowNanos()));
+
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
+    }
+
+    @Test
+    void aRevocationThatSucceedsAfterTheClusterGrewBindsThoseThatWereCutOffBefore() {
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        List<TestNode> few = others(holders).subList(0, 2);
+        List<TestNode> cutOff = others(few);
+        List<TestNode> added = List.of(cluster.add(""), cluster.add(""));
+        cut(cutOff, others(cutOff));
+        for (TestNode node : added) {
+            node.join = List.of(few.getFirst().address);
+            node.start();
+        }
+        cluster.awaitServing();
+
+        var revocation = cluster.send(few.getFirst(), new RevokeUser("ann"));
+        cluster.eventually("an answer", revocation::isDone);
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+
+        boolean served = catchThrowable(() -> readAsAnn(holders.getFirst())) == null;
+        KnownIssue.expectedToFail(
+                "served after a revocation",
+                () -> assertThat(served && !revocation.isCompletedExceptionally())
+                        .as("served after a revocation that succeeded")
+                        .isFalse());
+    }
+
     /** Returns the two nodes outside the metadata group, which are a majority of the range's replicas. */
     private List<TestNode> leaveAnnsRangeToTwoOfFive() {
         cluster = TestCluster.of(5);

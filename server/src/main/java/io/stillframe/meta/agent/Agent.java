@@ -88,8 +88,7 @@ public final class Agent implements Cluster, AutoCloseable {
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
         link = new LeaderLink(this, roster, () -> leader, config.random());
         reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
-        rightsLease = new RightsLease(
-                this, roster, config.host()::hasOldDisk, heard -> changeRoster(() -> roster.update(heard)));
+        rightsLease = new RightsLease(this, roster, config.host(), heard -> changeRoster(() -> roster.update(heard)));
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
         new LostNodes(this, config).register();

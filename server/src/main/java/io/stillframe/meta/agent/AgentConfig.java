@@ -47,6 +47,9 @@ public record AgentConfig(
         /** Whether an operator has said that the cluster has only this node. */
         boolean isSingleNode();
 
+        /** The clock for leases. Unlike a loop's, it goes on while the machine is suspended. Any thread may read it. */
+        long steadyNanos();
+
         DiskUse diskUse();
 
         long writeP99Micros();

@@ -41,7 +41,7 @@ final class Reporter {
     private final Retirer retirer;
     private final LongFunction<Internal.NodeFigures> figures;
     private final BooleanSupplier halting;
-    /** Also takes the time at which the news was asked for. */
+    /** Also takes the steady time at which the news was asked for. */
     private final ObjLongConsumer<Internal.News> onNews;
 
     private final RangeNews rangeNews;
@@ -189,7 +189,7 @@ final class Reporter {
                 ranges.stretch());
         Duration timeout = Duration.ofNanos(
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
-        long askedNanos = config.loop().nanoTime();
+        long askedNanos = config.host().steadyNanos();
         return link.call(report, timeout).thenApply(news -> {
             // A leader of release 0.6.0 does not say. It has what it was sent in its term.
             heardThrough = Objects.requireNonNullElse(

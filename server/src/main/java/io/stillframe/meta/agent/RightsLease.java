@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -31,23 +30,23 @@ final class RightsLease {
 
     private final Cluster cluster;
     private final Roster roster;
-    private final BooleanSupplier hasOldDisk;
+    private final AgentConfig.Host host;
     private final Consumer<Settings> onNewer;
     private volatile long endNanos;
     private long nextRoundNanos;
 
-    RightsLease(Cluster cluster, Roster roster, BooleanSupplier hasOldDisk, Consumer<Settings> onNewer) {
+    RightsLease(Cluster cluster, Roster roster, AgentConfig.Host host, Consumer<Settings> onNewer) {
         this.cluster = cluster;
         this.roster = roster;
-        this.hasOldDisk = hasOldDisk;
+        this.host = host;
         this.onNewer = onNewer;
-        endNanos = cluster.loop().nanoTime();
+        endNanos = host.steadyNanos();
         nextRoundNanos = endNanos + ROUND_NANOS;
     }
 
     /** Any thread may ask. It reads the clock, since after a pause requests can come before the next tick. */
     boolean isHeld() {
-        return endNanos - cluster.loop().nanoTime() > 0;
+        return endNanos - host.steadyNanos() > 0;
     }
 
     /** Call it once all that had changed by that time is in force on this node. */
@@ -58,7 +57,7 @@ final class RightsLease {
     }
 
     void tick() {
-        long nowNanos = cluster.loop().nanoTime();
+        long nowNanos = host.steadyNanos();
         if (endNanos - nowNanos < LOW_NANOS
                 && nowNanos - nextRoundNanos >= 0
                 && !roster.settings().users().isEmpty()
@@ -70,7 +69,7 @@ final class RightsLease {
 
     CompletableFuture<Internal.NewerSettings> answer(Internal.CompareSettings call) {
         Settings own = roster.settings();
-        return hasOldDisk.getAsBoolean()
+        return host.hasOldDisk()
                 ? Futures.failed(ErrorCode.UNAVAILABLE, "this node has an old disk")
                 : CompletableFuture.completedFuture(
                         new Internal.NewerSettings(own.version() > call.version() ? own : null));
