@@ -11,3 +11,10 @@
 **A mixed cluster.** Nodes of 0.7.0 keep the bug. Upgraded ones renew only from the leader until every node runs 0.7.1.
 
 **Tests.** `UsersTest.nodesThatAreCutOffWithARangeStopServingARevokedUserAlsoAfterARestart` and the three after it; `python3 -m faults.users`.
+
+The simulator's `rights` scenario noticed the lease's removal in 9 of 12 seeds, and a command that succeeds without a majority in 2 of 12.
+Only `UsersTest` notices if peers do not renew the lease.
+
+**Open.** A tester cut two of four real nodes off, and added a fifth to the others. `user revoke` then succeeded and promised 15 s, but the two still took
+the user's writes 40 s later. They are half of the nodes that they know of. A new leader cannot tell which members a silent node knows of. No fix was built.
+`UsersTest.aRevocationThatSucceedsAfterTheClusterGrewBindsThoseThatWereCutOffBefore` is expected to fail.

@@ -8,6 +8,7 @@ import io.stillframe.node.ContentionScenario;
 import io.stillframe.node.CostScenario;
 import io.stillframe.node.CrowdedScenario;
 import io.stillframe.node.OutageScenario;
+import io.stillframe.node.RightsScenario;
 import io.stillframe.node.TimeScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
@@ -71,6 +72,8 @@ public enum Scenario {
     REPLAY,
     /** Whole nodes that are paused or killed just as an operator's command is on its way. */
     COMMANDS,
+    /** Whole nodes that are cut off, frozen or restarted while a named user loses its rights. */
+    RIGHTS,
     /** One collection with damaged data, under every kind of deletion. */
     DELETION,
     /** Two clusters that share one collection, under random commands. */
@@ -116,6 +119,7 @@ public enum Scenario {
             case REPAIR -> new RepairScenario(simulator, false).run();
             case MISTIMED -> new RepairScenario(simulator, true).run();
             case COMMANDS -> new CommandScenario(simulator).run();
+            case RIGHTS -> new RightsScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
             case COSTS -> new CostScenario(simulator).run();
             case CONTENTION -> new ContentionScenario(simulator).run();

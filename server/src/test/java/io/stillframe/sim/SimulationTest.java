@@ -83,6 +83,12 @@ class SimulationTest {
     }
 
     @Test
+    void withdrawnRightsEndOnEveryNodeInTime() {
+        assertThat(eventsOf(Scenario.RIGHTS, 6))
+                .contains("changes: done", "reads: admitted within the bound", "reads: UNAVAILABLE", "restarts");
+    }
+
+    @Test
     void standbysAndReplacementsAreExactThroughFaults() {
         assertThat(eventsOf(Scenario.RECOVERY, 20))
                 .contains(
