@@ -6,6 +6,7 @@ import io.stillframe.backup.api.RepairCalls.CutTransaction;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.net.Tls;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
@@ -85,7 +86,8 @@ final class RepairCommand extends ClusterAction {
                         acceptEmpty,
                         destroyed,
                         false)
-                .withStoppedBy(wallNanos());
+                .withStoppedBy(wallNanos())
+                .withNamedUser(certs != null && Tls.load(certs).isOfNamedUser());
         RepairReport plan = cluster().callAnyNode(request.withDryRun(true));
         if (dryRun) {
             answer(plan, () -> plan.waitingFor() == null ? outcome(plan) : plan(plan));

@@ -129,6 +129,10 @@ public final class Tls {
                 : loadUser(directory, users.getFirst());
     }
 
+    public boolean isOfNamedUser() {
+        return self instanceof Bearer.NamedUser;
+    }
+
     private static List<String> usersIn(Path directory) {
         String prefix = Bearer.NamedUser.FILE_PREFIX;
         return Stream.ofNullable(directory.toFile().list())

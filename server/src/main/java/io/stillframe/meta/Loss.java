@@ -2,6 +2,7 @@ package io.stillframe.meta;
 
 import io.stillframe.protocol.Call;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param silentNanos for how long none of them has heard a lost node
  * @param mayKeepTime whether the lost nodes may be half of a timeline or more, and so never find themselves cut off
  * @param settingsVersion the lowest among them; null from version 0.7.0
+ * @param outdated those of them that run a release before 0.7.1
  */
 public record Loss(
         ClusterView view,
@@ -23,7 +25,12 @@ public record Loss(
         boolean banned,
         long silentNanos,
         boolean mayKeepTime,
-        @Nullable Long settingsVersion) {
+        @Nullable Long settingsVersion,
+        List<Integer> outdated) {
+
+    public Loss {
+        outdated = Objects.requireNonNullElse(outdated, List.of());
+    }
 
     /** Asks any node. It needs no metadata leader. With {@code ban}, every remaining node first bans the lost for good. */
     public record SurveyLoss(List<Integer> named, boolean ban) implements Call<Loss> {}

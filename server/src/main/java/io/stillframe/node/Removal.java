@@ -169,8 +169,8 @@ final class Removal {
             return Futures.failed(ErrorCode.UNAVAILABLE, "this node is waiting for " + waitingFor);
         }
         boolean banned = call.lost().stream().map(Member::id).allMatch(roster::isRemoved);
-        return CompletableFuture.completedFuture(
-                new Testimony(self.id(), roster.view().members(), roster.settings(), false, banned, 0, true));
+        return CompletableFuture.completedFuture(new Testimony(
+                self.id(), roster.view().members(), roster.settings(), false, banned, 0, true, config.release()));
     }
 
     private ClusterView withoutOwnRemoval(ClusterView view) {

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
@@ -69,6 +70,21 @@ class DamagedSurvivorTest {
                 .contains(Source.NONE);
 
         assertThat(cluster.result(cluster.client().get(KEY)).isLive()).isFalse();
+    }
+
+    @Test
+    void theLastNodeTakesABackupThatIsNamedOnlyOnceTheDamageShows() throws IOException {
+        form(3);
+        List<Integer> lost = List.of(1, 2);
+        damageAndLose(3, lost);
+        repair(lost, null, false);
+        assertThatThrownBy(() -> cluster.result(cluster.client().get(KEY))).hasMessageContaining("damaged");
+
+        List<RepairedSpan> spans = repair(lost, URI, false).spans();
+
+        String reason = "the sources of the second repair";
+        KnownIssue.expectedToFail(
+                reason, () -> assertThat(spans).as(reason).anyMatch(span -> span.source() == Source.BACKUP));
     }
 
     @ParameterizedTest

@@ -22,6 +22,7 @@ public final class RepairCalls {
      * @param destroyed the operator's word that the lost nodes will never run again
      * @param stoppedBy the caller's wall clock, in nanoseconds, when it began or was last told to wait; 0 if not given.
      *     No window ends before that
+     * @param byNamedUser whether the caller is one, and so would be suspended halfway if the metadata group is rebuilt
      */
     public record RepairRanges(
             List<Integer> lost,
@@ -31,7 +32,8 @@ public final class RepairCalls {
             boolean acceptEmpty,
             boolean destroyed,
             boolean dryRun,
-            long stoppedBy)
+            long stoppedBy,
+            boolean byNamedUser)
             implements Directive<RepairReport> {
         public RepairRanges(
                 List<Integer> lost,
@@ -41,7 +43,7 @@ public final class RepairCalls {
                 boolean acceptEmpty,
                 boolean destroyed,
                 boolean dryRun) {
-            this(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, dryRun, 0);
+            this(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, dryRun, 0, false);
         }
 
         @Override
@@ -65,11 +67,18 @@ public final class RepairCalls {
         }
 
         public RepairRanges withDryRun(boolean only) {
-            return new RepairRanges(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, only, stoppedBy);
+            return new RepairRanges(
+                    lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, only, stoppedBy, byNamedUser);
         }
 
         public RepairRanges withStoppedBy(long wallNanos) {
-            return new RepairRanges(lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, dryRun, wallNanos);
+            return new RepairRanges(
+                    lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, dryRun, wallNanos, byNamedUser);
+        }
+
+        public RepairRanges withNamedUser(boolean named) {
+            return new RepairRanges(
+                    lost, from, keyFile, withoutBackup, acceptEmpty, destroyed, dryRun, stoppedBy, named);
         }
     }
 

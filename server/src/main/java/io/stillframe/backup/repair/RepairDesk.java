@@ -124,6 +124,9 @@ public final class RepairDesk {
         if (needed && !request.destroyed()) {
             requireThatWaitingHelps(loss, diagnosis);
         }
+        if (diagnosis.hasLostMetadata()) {
+            requireThatUsersCanBeSuspended(request, loss);
+        }
         if (needed || isHindered(loss, diagnosis)) {
             witnesses.requireAgreement("the clock of this command's machine", request.stoppedBy());
         }
@@ -200,6 +203,21 @@ public final class RepairDesk {
                     ErrorCode.ERR,
                     "the lost nodes may be half or more of " + majority
                             + ", so no wait can show that they have stopped. Make sure that they never run again, and then pass --destroyed");
+        }
+    }
+
+    /** Any remaining node may come to lead the new group, and one of 0.7.0 would wait for no operator's word. */
+    private static void requireThatUsersCanBeSuspended(RepairRanges request, Loss loss) {
+        if (!loss.outdated().isEmpty()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "the metadata group must be rebuilt, and nodes " + loss.outdated()
+                            + " run version 0.7.0, which could bring back withdrawn rights and orders. Restart them on this release first");
+        }
+        if (request.byNamedUser()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "the metadata group must be rebuilt, which suspends every named user, you too. Run the repair with the admin role's certificate");
         }
     }
 

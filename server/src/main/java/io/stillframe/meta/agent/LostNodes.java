@@ -53,6 +53,7 @@ public final class LostNodes {
         }
     }
 
+    /** Version 0.7.0 gives no release, which reads as 0. */
     public record Testimony(
             int from,
             List<Member> news,
@@ -60,7 +61,8 @@ public final class LostNodes {
             boolean awaited,
             boolean banned,
             long silentNanos,
-            boolean mayKeepTime) {}
+            boolean mayKeepTime,
+            int release) {}
 
     private final Cluster cluster;
     private final AgentConfig config;
@@ -110,7 +112,8 @@ public final class LostNodes {
                         .mapToLong(config.server().bans()::silentNanos)
                         .min()
                         .orElse(0),
-                mayKeepTime(lost)));
+                mayKeepTime(lost),
+                config.release()));
     }
 
     private boolean mayKeepTime(List<Integer> lost) {
@@ -203,6 +206,10 @@ public final class LostNodes {
                 answers.stream()
                         .mapToLong(answer -> answer.settings().version())
                         .min()
-                        .orElseThrow());
+                        .orElseThrow(),
+                answers.stream()
+                        .filter(answer -> answer.release() < Release.V0_7_1)
+                        .map(Testimony::from)
+                        .toList());
     }
 }

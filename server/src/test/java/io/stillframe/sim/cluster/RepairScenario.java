@@ -93,7 +93,7 @@ public final class RepairScenario {
         boolean withoutBackup = !scheduled || simulator.chance(0.1);
         long stoppedBy = mistimed ? simulator.newMachine("watch").start().wallNanos() : 0;
         RepairReport report =
-                repair(new RepairRanges(lost, null, null, withoutBackup, false, !apart, false, stoppedBy));
+                repair(new RepairRanges(lost, null, null, withoutBackup, false, !apart, false, stoppedBy, false));
         requireService();
         if (apart) {
             victims.stream().filter(_ -> simulator.chance(0.3)).forEach(this::maybeCrash);
@@ -339,7 +339,8 @@ public final class RepairScenario {
                 last.acceptEmpty() || option.contains("empty"),
                 last.destroyed() || option.contains("destroyed"),
                 false,
-                last.stoppedBy());
+                last.stoppedBy(),
+                false);
     }
 
     /** The lost nodes start on their old disks. Once they hear of their removal, their machines join with empty ones. */
