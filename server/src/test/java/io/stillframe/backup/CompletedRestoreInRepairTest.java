@@ -200,7 +200,6 @@ class CompletedRestoreInRepairTest {
         JobInfo restore = startSlowRestore();
         node(1).cutPower();
         cluster.hurry(restore);
-        pass(1);
         Stream.of(2, 3, 4, 5, 6).forEach(id -> node(id).cutPower());
         Stream.of(1, 4).forEach(id -> node(id).start());
         assertThatThrownBy(() -> repair(2, 3, 5, 6)).hasMessageContaining("job cancel");
