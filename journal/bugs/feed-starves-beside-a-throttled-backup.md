@@ -8,7 +8,7 @@ error. All came once the backup was cancelled.
 **Cause,** from reading the code. `ChangeReader.read` withdraws after 750 ms, and `Admission.withdraw` drops its place. So each
 call queues behind the backup again.
 
-**Fix.** After a wait in vain, the feeds' next page goes to the front of the node's queue.
+**Fix.** After a wait in vain, the feeds keep their place in the node's queue. Moving them to the front [starved backups](busy-feeds-starve-backups.md).
 
 **In a mixed cluster** a leaseholder of 0.7.0 answers as before.
 

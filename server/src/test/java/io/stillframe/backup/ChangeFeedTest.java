@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ChangePage;
@@ -256,6 +257,25 @@ class ChangeFeedTest extends ClusterFixture {
         assertThat(cluster.await(() -> page).versions()).hasSize(1);
         String reason = "the change came beside the backup";
         assertThat(cameBesideTheBackup).as(reason).isTrue();
+    }
+
+    @Test
+    void aBackupTakesTurnsWithFeedsWhosePagesTakeSeconds() {
+        long start = cluster.await(cluster.client::now);
+        keys(0, 4).forEach(key -> cluster.write(List.of(key), 1 << 20));
+        cluster.set("export.from", "leaders");
+        cluster.set("export.rate", "512KiB");
+        JobInfo full = cluster.startFull();
+
+        for (int call = 0; call < 400; call++) {
+            cluster.client.call(
+                    cluster.nodes.getFirst().address(),
+                    new ReadChanges(Span.ALL, start, null, 1, false),
+                    Duration.ofSeconds(10));
+            simulator.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(cluster.show(full).state()).isEqualTo(JobState.COMPLETE);
     }
 
     @Test

@@ -108,21 +108,17 @@ public final class Admission implements AutoCloseable {
 
     /** Takes a page out of the queue, so that it never completes. False if it has already been admitted. */
     public boolean withdraw(long job, CompletableFuture<?> page) {
-        Deque<Waiter<?>> waiters = turns.get(job);
-        boolean found = waiters != null && waiters.removeIf(waiter -> waiter.result() == page);
-        if (waiters != null && waiters.isEmpty()) {
+        boolean found = withdrawKeepingPlace(job, page);
+        if (waiting(job) == 0) {
             turns.remove(job);
         }
         return found;
     }
 
-    /** Gives the job's queued pages the next turn, as when it had to withdraw one that had waited. */
-    public void moveToFront(long job) {
+    /** The same for a job that will ask again. Others pass it until then, and it keeps its place until it has had a turn. */
+    public boolean withdrawKeepingPlace(long job, CompletableFuture<?> page) {
         Deque<Waiter<?>> waiters = turns.get(job);
-        if (waiters != null) {
-            turns.putFirst(job, waiters);
-            admit();
-        }
+        return waiters != null && waiters.removeIf(waiter -> waiter.result() == page);
     }
 
     /** Takes effect at once, also for pages that are waiting. */
@@ -207,8 +203,7 @@ public final class Admission implements AutoCloseable {
     private void tick() {
         double seconds = Math.max(1, loop.nanoTime() - periodStartNanos) / 1e9;
         periodStartNanos = loop.nanoTime();
-        boolean hasUsualWork = Stream.of(
-                        turns.keySet().stream(), running.stream().map(Running::job), jobsAtWork.get())
+        boolean hasUsualWork = Stream.of(jobsWaiting(), running.stream().map(Running::job), jobsAtWork.get())
                 .flatMap(jobs -> jobs)
                 .anyMatch(job -> job != null && !rates.hasDeadline(job));
         rates.endPeriod(seconds, hasUsualWork);
@@ -227,7 +222,7 @@ public final class Admission implements AutoCloseable {
     }
 
     private boolean tryStartOwn() {
-        if (wakeUp != null || turns.isEmpty() || memoryIsFull.getAsBoolean()) {
+        if (wakeUp != null || jobsWaiting().findAny().isEmpty() || memoryIsFull.getAsBoolean()) {
             return false;
         }
         Duration delay = startNext();
@@ -274,9 +269,13 @@ public final class Admission implements AutoCloseable {
      * another job, the round would take seconds. So it goes first, whenever the rate is not in debt, and pays afterwards.
      */
     private List<Long> jobsInTurn() {
-        return turns.keySet().stream()
+        return jobsWaiting()
                 .sorted(Comparator.comparing(job -> !RoundNumbers.isUrgent(job)))
                 .toList();
+    }
+
+    private Stream<Long> jobsWaiting() {
+        return turns.keySet().stream().filter(job -> waiting(job) > 0);
     }
 
     private Waiter<?> takeTurn(long job) {

@@ -59,9 +59,6 @@ final class ChangeReader {
     private final Admission admission;
     private final Duration patience;
 
-    /** Whether the last wait for a turn was in vain. A backup's page can outlast any call, so the place is kept for the next. */
-    private boolean isOwedATurn;
-
     ChangeReader(Cluster cluster, Ranges ranges, Admission admission) {
         this.loop = cluster.loop();
         this.ranges = ranges;
@@ -146,21 +143,13 @@ final class ChangeReader {
         }
         admission.setRate(JOB, RATE);
         CompletableFuture<Boolean> turn = admission.submit(JOB, reading::readWith);
-        if (isOwedATurn) {
-            admission.moveToFront(JOB);
-        }
         Loop.Timer impatience = loop.schedule(Duration.ofNanos(leftNanos), () -> {
-            if (admission.withdraw(JOB, turn)) {
-                isOwedATurn = true;
+            // A backup's page can outlast any one call.
+            if (admission.withdrawKeepingPlace(JOB, turn)) {
                 turn.complete(false);
             }
         });
         return turn.whenComplete((_, _) -> impatience.cancel())
-                .thenComposeAsync(
-                        goesOn -> {
-                            isOwedATurn &= !goesOn;
-                            return goesOn ? read(reading, endNanos) : completedFuture(reading.finish());
-                        },
-                        loop);
+                .thenComposeAsync(goesOn -> goesOn ? read(reading, endNanos) : completedFuture(reading.finish()), loop);
     }
 }
