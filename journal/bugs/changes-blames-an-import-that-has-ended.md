@@ -8,4 +8,4 @@
 
 **Fix.** It gives up only after a pass that it began itself. Nodes are unchanged.
 
-**Test.** The tester's script. The project has none yet.
+**Test.** `ImportCommandTest.changesGoOnFromACursorThatWasSavedDuringAnImport`.

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.client.StillframeClient;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -99,6 +101,39 @@ class ImportCommandTest {
             assertThat(outcome.err()).containsOnlyOnce(file + ": line 3002: the key 'bad/00007' is repeated");
         }
         assertThat(cli.json("job", "list").get("jobs")).hasSize(jobs);
+    }
+
+    @Test
+    void changesGoOnFromACursorThatWasSavedDuringAnImport() throws Exception {
+        long from = cli.json("put", "feed/z", "0").get("ts").asLong();
+        cli.json("put", "feed/z", "1");
+        // It fills a page, which therefore ends with the cursor's pass.
+        cli.json("put", "feed/zz", "--file", Files.write(dir.resolve("large"), new byte[4 << 20]));
+        Path file = writeShuffled("feed/");
+        cli.json("config", "set", "restore.rate", "32KiB");
+        Launcher.Running first = cli.start("import", file);
+        Launcher.eventually(
+                "some rows are loaded", () -> runningJob().path("done_bytes").asLong() > 0);
+        JsonNode job = runningJob().get("job");
+        cli.json("job", "pause", job);
+        String cursor;
+        try (StillframeClient client = connect()) {
+            cursor = client.changes(Span.ofPrefix(Key.of("feed/")), from, 1, Duration.ofMinutes(1))
+                    .cursor();
+        }
+        Object[] resume = {"changes", "--cursor", cursor, "--prefix", "feed/"};
+
+        assertThat(cli.run(resume).err()).contains("Wait for it to end");
+        cli.json("config", "set", "restore.rate", "unlimited");
+        cli.json("job", "resume", job);
+        assertThat(first.process().waitFor()).isZero();
+
+        assertThat(cli.run(resume)
+                        .output()
+                        .lines()
+                        .filter(line -> line.contains("\"key\""))
+                        .count())
+                .isEqualTo(KEYS + 1);
     }
 
     private static StillframeClient connect() {
