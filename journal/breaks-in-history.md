@@ -5,7 +5,7 @@ repairs. Each is now a `ClosedPeriod` with a cause, and `breaks` tests a span an
 
 | Cause | Reads inside it | A feed is refused if |
 |---|---|---|
-| Birth: all time before a restore from another cluster ended, in its span | Refused | It is inside |
+| Birth: all time before a restore from another cluster ended, in its span, unless it renamed the keys | Refused | It is inside |
 | Load | Refused | It started inside, and the job is complete |
 | Undone load | Refused | Never. Feeds and `history` give only the old values that were put back |
 | A load that a repair took from backups | Refused | It is inside, or has yet to pass it |
@@ -16,7 +16,8 @@ row and the time of founding. So there are still two records, one in the ranges 
 
 **Where history starts.** The founding is too early: a spare cluster can be older than the timestamps of the one that it replaces.
 So history starts at the end of the restore, as it did for `init --restore`. The price is that clients cannot read such a cluster's own
-earlier past, and its feeds scan again.
+earlier past, and its feeds scan again. That includes running ones: a consumer may have come with the former cluster's timestamp before
+the restore began, and its cursor then looks like any other.
 
 **What cannot be done.** Let the former cluster run on after the restore, or let its clock be ahead. Both clusters then give the
 timestamp T. A request from T has the same bytes whichever gave it, and the new cluster must answer for its own T. So no node can refuse the other.

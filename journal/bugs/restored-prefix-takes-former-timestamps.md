@@ -7,7 +7,8 @@ with 100 of 1,000 accounts, and a feed from the same timestamp went on over lost
 
 **Cause.** Only a restore of all keys [begins a new history](../breaks-in-history.md). After any other, the cluster answers from its own past.
 
-**Fix.** Every complete restore from another cluster leaves that fence over its own span, also with `--into` or `--replace`.
+**Fix.** Every complete restore from another cluster leaves that fence over its own span, also with `--replace`, unless it
+[renames the keys](own-feed-stops-at-a-restore-from-another-cluster.md).
 
 **In a mixed cluster** the fence is not made.
 

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.KnownIssue;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ErrorCode;
@@ -73,7 +75,7 @@ class BreaksInHistoryTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"fill", "into", "replace"})
+    @ValueSource(strings = {"fill", "into itself", "replace"})
     void aPrefixThatWasRestoredFromAnotherClusterRefusesItsTimestamps(String mode) {
         TestCluster next = anotherCluster("b", 1);
         cluster.load(10, 10);
@@ -82,24 +84,43 @@ class BreaksInHistoryTest extends ClusterFixture {
         cluster.load(20, 10);
         long former = now(cluster);
         pass(5);
-        Key prefix = Key.of(mode.equals("into") ? "old/" : "key/");
-        var restore =
-                new JobCalls.StartRestore(next.newRequestId(), TestCluster.URI, null, NEWEST, Key.of("key/"), source);
+        Key prefix = Key.of("key/");
+        ChangePage cameEarly = changes(next, former);
+        var restore = new JobCalls.StartRestore(next.newRequestId(), TestCluster.URI, null, NEWEST, prefix, source);
 
         next.completed(
                 switch (mode) {
-                    case "into" -> next.call(new JobCalls.RestoreInto(restore, prefix));
+                    case "into itself" -> next.call(new JobCalls.RestoreInto(restore, prefix));
                     case "replace" -> next.call(new JobCalls.ReplaceKeys(restore));
                     default -> next.call(restore);
                 });
 
         assertRefused(ErrorCode.TOOOLD, () -> changes(next, former));
+        assertRefused(ErrorCode.TOOOLD, () -> changesAfter(next, cameEarly));
         assertThatThrownBy(() -> next.await(() -> next.client.scan(Span.ofPrefix(prefix), former, 100)))
                 .hasMessageContaining(Response.Failure.NO_STATE_THEN.message());
         Span others = Span.ofPrefix(Key.of("own/"));
         assertThat(next.await(() -> next.client.scan(others, former, 100)).rows())
                 .isEmpty();
         assertThat(next.contents()).hasSize(10);
+    }
+
+    @Test
+    void feedsAndScansGoOnOverAnotherClustersKeysUnderANewPrefix() {
+        TestCluster own = anotherCluster("b", 1);
+        cluster.load(10, 10);
+        cluster.completed(cluster.startFull());
+        own.load(3, 10);
+        long before = now(own);
+        ChangePage running = changes(own, before);
+
+        own.completed(own.call(new JobCalls.RestoreInto(
+                new JobCalls.StartRestore(own.newRequestId(), TestCluster.URI, null, NEWEST, Key.of("key/"), null),
+                Key.of("old/"))));
+
+        assertThat(changesAfter(own, running).versions()).hasSize(10);
+        assertThat(own.await(() -> own.client.scan(Span.ALL, before, 100)).rows())
+                .hasSize(3);
     }
 
     @Test
@@ -131,17 +152,7 @@ class BreaksInHistoryTest extends ClusterFixture {
     @Test
     void aTimeBeforeAFoundingThatNobodyDatedIsNotRestored() {
         long earlier = now(cluster) - Duration.ofMinutes(10).toNanos();
-        AtomicBoolean isFirstLeader = new AtomicBoolean(true);
-        for (TestNode node : cluster.nodes) {
-            node.replaceDisk();
-            node.whenLeading(_ -> {
-                if (isFirstLeader.getAndSet(false)) {
-                    simulator.after(Duration.ofMillis(200).toNanos(), node::cutPower);
-                    simulator.after(Duration.ofSeconds(1).toNanos(), node::start);
-                }
-            });
-        }
-        TestCluster undated = cluster.formAgain(new Admin.Init());
+        TestCluster undated = formUndated();
         pass(60);
         undated.load(10, 10);
         JobInfo full = undated.completed(undated.call(
@@ -152,6 +163,28 @@ class BreaksInHistoryTest extends ClusterFixture {
 
         assertThatThrownBy(() -> next.completed(next.startRestore(earlier, "")))
                 .hasMessageContaining("restored or formed");
+    }
+
+    @Test
+    void aFullJustAfterAnUpgradeProvesItsPastByAnEarlierJob() {
+        cluster.nodes.forEach(node -> node.release = Release.V0_7_0);
+        TestCluster undated = formUndated();
+        pass(10);
+        undated.set("history.retention", "60s");
+        undated.completed(undated.startFull());
+        pass(70);
+        for (TestNode node : undated.nodes) {
+            node.cutPower();
+            node.release = Release.CURRENT;
+            node.start();
+            pass(5);
+        }
+
+        JobInfo full = undated.completed(undated.call(
+                new JobCalls.CreateBackup(undated.newRequestId(), TestCluster.URI, null, false, NEWEST, true)));
+
+        assertThat(Configuration.hasSoundPast(archive.manifest(full.id()), null))
+                .isTrue();
     }
 
     @Test
@@ -180,6 +213,20 @@ class BreaksInHistoryTest extends ClusterFixture {
         }
     }
 
+    private TestCluster formUndated() {
+        AtomicBoolean isFirstLeader = new AtomicBoolean(true);
+        for (TestNode node : cluster.nodes) {
+            node.replaceDisk();
+            node.whenLeading(_ -> {
+                if (isFirstLeader.getAndSet(false)) {
+                    simulator.after(Duration.ofMillis(200).toNanos(), node::cutPower);
+                    simulator.after(Duration.ofSeconds(1).toNanos(), node::start);
+                }
+            });
+        }
+        return cluster.formAgain(new Admin.Init());
+    }
+
     private List<Version> history(Key key) {
         Request scan = Request.Scan.versionsOf(key, 0, now(cluster), 100);
         return ((Response.Rows) cluster.await(() -> cluster.client.send(scan))).versions();
@@ -192,6 +239,10 @@ class BreaksInHistoryTest extends ClusterFixture {
 
     private static ChangePage changes(TestCluster of, long from) {
         return of.call(new ReadChanges(Span.ALL, from, null, 100, false));
+    }
+
+    private static ChangePage changesAfter(TestCluster of, ChangePage page) {
+        return of.call(new ReadChanges(Span.ALL, 0, page.cursor(), 100, false));
     }
 
     private static long now(TestCluster of) {

@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.NodeMemory.Share;
+import io.stillframe.environment.Release;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.MetaLeader;
@@ -33,6 +34,7 @@ final class TestNode implements NodeConfig.Listener, Environment {
 
     SimDisk disk = emptyDisk();
     long heapBytes = 1 << 30;
+    int release = Release.CURRENT;
     Function<String, Destination> destinations;
 
     private final Simulator simulator;
@@ -58,7 +60,17 @@ final class TestNode implements NodeConfig.Listener, Environment {
         process = machine.start();
         process.setHeapBytes(heapBytes);
         node = Node.start(new NodeConfig(
-                this, disk, address, address, join, "", List.of(), uri -> destinations.apply(uri), this));
+                this,
+                disk,
+                address,
+                address,
+                join,
+                "",
+                List.of(),
+                uri -> destinations.apply(uri),
+                this,
+                false,
+                release));
     }
 
     void cutPower() {

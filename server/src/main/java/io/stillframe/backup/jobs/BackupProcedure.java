@@ -281,10 +281,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                         : inheritance
                                 .own()
                                 .withRanges(RestoreRanges.startsIn(term.leader()))
-                                .withSoundPast(
-                                        founding.gated()
-                                                ? !founding.predatesV06()
-                                                : !term.leader().mayPrecedeFounding(plan.oldest())));
+                                .withSoundPast(founding.gated() ? !founding.predatesV06() : existedAt(plan.oldest())));
         List<Section> lists = store.summaries(job.id()).stream()
                 .map(Summary::list)
                 .map(Objects::requireNonNull)
@@ -311,5 +308,11 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Job failed = job.with(new Outcome(JobState.FAILED, term.time(), store.totals(job.id()), reason, null));
         // Its mark may merely look absent, so that is no ground to delete any file.
         return reason.equals(DELETED) ? failed.afterSweep() : failed;
+    }
+
+    /** Earlier releases did not date the founding, but did date their jobs. */
+    private boolean existedAt(long timestamp) {
+        return !term.leader().mayPrecedeFounding(timestamp)
+                || store.all().stream().anyMatch(job -> job.startedAt() <= timestamp);
     }
 }

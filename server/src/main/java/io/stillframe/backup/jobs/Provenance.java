@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.work.Renaming;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
@@ -114,19 +115,19 @@ final class Provenance {
                 && !job.order().mode().compares();
     }
 
-    /** Whether the job's span now holds another cluster's keys, whose readers may come with that cluster's timestamps. */
+    /** Whether the job's span now holds another cluster's keys under their own names, so that readers may come with that cluster's timestamps. */
     boolean bringsOthersKeys(Job job) {
         String source = job.plan() instanceof RestorePlan && job.succeeds() ? job.sourceCluster() : null;
+        Renaming renaming = Renaming.orNone(job.order().renaming());
         return source != null
+                && renaming.from().equals(renaming.to())
                 && job.order().mode() != RestoreMode.DRY_RUN
                 && !source.equals(term.cluster().clusterId());
     }
 
     /** The other cluster whose keys the job has put in their own place, so that this one may have taken over their clients. */
     private Optional<String> formerClusterOf(Job job) {
-        return bringsOthersKeys(job) && job.order().renaming() == null
-                ? Optional.ofNullable(job.sourceCluster())
-                : Optional.empty();
+        return bringsOthersKeys(job) ? Optional.ofNullable(job.sourceCluster()) : Optional.empty();
     }
 
     /** Ids count from 1. A row that has expired may have been the recovery's. */
