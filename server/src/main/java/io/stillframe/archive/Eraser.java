@@ -102,7 +102,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
                 bar(view.snapshot(), batch);
                 batchMax = Math.min(BATCH_MAX, 2 * batchMax);
             } catch (ArchiveException failure) {
-                if (!failure.isRetryable() || batch.size() == 1) {
+                if (!failure.lacksSpace() || batch.size() == 1) {
                     throw failure;
                 }
                 // A full disk may take the entry for one backup, whose files then make room for more.

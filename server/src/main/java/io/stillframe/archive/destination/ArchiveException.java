@@ -1,5 +1,6 @@
 package io.stillframe.archive.destination;
 
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A failure to read or write a collection. The message is meant for the operator. */
@@ -34,7 +35,13 @@ public class ArchiveException extends RuntimeException {
         return retryable;
     }
 
-    /** The same, or once an operator has mended rights or settings. If not, the collection's contents are the cause. */
+    /** Whether a file system is full. Java gives no error number, only Linux's words for it. */
+    public boolean lacksSpace() {
+        String words = String.valueOf(getMessage()).toLowerCase(Locale.ROOT);
+        return words.contains("no space left") || words.contains("quota exceeded");
+    }
+
+    /** Whether it may work later, or once an operator has mended rights or settings. If not, the collection's contents are the cause. */
     public boolean mayPass() {
         return retryable || this instanceof SetupException;
     }
