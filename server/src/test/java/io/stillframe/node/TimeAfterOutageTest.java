@@ -190,6 +190,28 @@ class TimeAfterOutageTest {
     }
 
     @Test
+    void alsoIfTheClusterStartsWithoutTheMetadataGroup() {
+        TestCluster five = TestCluster.of(5);
+        five.set("placement.balance", "off");
+        five.set("replication.check-rate", "16KiB");
+        TestNode leaseholder = five.place(KEY, List.of(4, 5, 3));
+        five.runFor(Duration.ofSeconds(20));
+        five.set("history.retention", "2h");
+        long shown = five.result(five.newClient(leaseholder).now(OF_KEY));
+
+        List<TestNode> survivors = List.of(five.withId(4), five.withId(5));
+        five.nodes.forEach(TestNode::cutPower);
+        for (TestNode node : survivors) {
+            node.machine.setWallError(Duration.ofHours(-1));
+            node.lostNodes = List.of(3);
+            node.start();
+        }
+
+        assertThat(five.result(five.newClient(survivors.getFirst()).put(KEY, new byte[1])))
+                .isGreaterThan(shown);
+    }
+
+    @Test
     void aFeedOfQuietKeysMissesNoWriteThoughClocksStartSlow() {
         long from = cluster.put("k", "old");
         cluster.runFor(Duration.ofSeconds(25));

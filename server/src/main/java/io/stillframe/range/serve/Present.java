@@ -9,6 +9,7 @@ import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import java.time.Duration;
 import java.util.List;
@@ -75,23 +76,34 @@ final class Present {
                 .orElse(null);
     }
 
-    /**
-     * An entry of a range that the node only follows does as well. So does one of the metadata group, which full disks never
-     * stop. But a new timeline is sure to hear of that only if some range has the same voters.
-     */
+    /** An entry of a range that the node only follows does as well. So may one of the metadata group, which full disks never stop. */
     private List<Replica> standInsFor(Replica stuck) {
         Stream<Replica> followed = replicas.inKeyOrder().stream()
                 .filter(replica -> !replica.view().holdsLease())
                 .reduce(Present::livelier)
                 .stream();
         Replica metadata = replicas.get(RangeDescriptor.META_ID);
-        return metadata != null && votersOf(metadata).equals(votersOf(stuck))
+        return metadata != null && haveSameVoters(metadata.view(), stuck.view())
                 ? Stream.concat(followed, Stream.of(metadata)).toList()
                 : followed.toList();
     }
 
-    private static Set<Integer> votersOf(Replica replica) {
-        return Set.copyOf(replica.view().shape().descriptor().voters());
+    /** A new timeline is sure to hear of the metadata group's entries only if some range has the same voters. */
+    private boolean isSealedByMetadata(Replica leaseholder, long timestamp) {
+        Replica metadata = replicas.get(RangeDescriptor.META_ID);
+        if (metadata == null) {
+            return false;
+        }
+        ReplicaView group = metadata.view();
+        ReplicaView range = leaseholder.view();
+        return timestamp <= group.appliedAt() + ClusterClock.UNLOGGED_MAX.toNanos()
+                && range.holdsLease()
+                && haveSameVoters(group, range);
+    }
+
+    private static boolean haveSameVoters(ReplicaView one, ReplicaView other) {
+        return Set.copyOf(one.shape().descriptor().voters())
+                .equals(Set.copyOf(other.shape().descriptor().voters()));
     }
 
     private static Replica livelier(Replica one, Replica other) {
@@ -125,7 +137,7 @@ final class Present {
 
         @Override
         public boolean advance(Replica replica) {
-            if (clock.outlastsPowerCut(now.timestamp())) {
+            if (clock.outlastsPowerCut(now.timestamp()) || isSealedByMetadata(replica, now.timestamp())) {
                 oncePassed(replica, now, reply);
             } else if (replica.view().holdsLease()) {
                 replica.seal(now.timestamp());
