@@ -15,6 +15,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Scanned;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.state.Fences;
@@ -433,6 +434,30 @@ class TransactionTest {
 
         assertThat(((Response.Failure) answer).code()).isEqualTo(ErrorCode.TOOLARGE);
         awaitNothingUnfinished();
+    }
+
+    @Test
+    void aLargePrepareThatComesAgainIsNotTakenForMoreOfItsTransaction() {
+        cluster.node(1).process.memory().budget(NodeMemory.Share.TRANSACTIONS).setLimitBytes(100_000);
+        List<Step> steps = new ArrayList<>();
+        for (String key : List.of("a1", "a2", "a3", "a4")) {
+            cluster.put(key, "v".repeat(4_000_000));
+            steps.add(Step.expire(Key.of(key), Lifetime.of(Duration.ofHours(1))));
+        }
+        Request prepare = new Request.Prepare(new TryId(1, 1), M, new Write(List.of(), steps, false), true, 0);
+
+        CompletableFuture<Response> first = cluster.send(cluster.node(1), prepare);
+        CompletableFuture<Response> beforeTheVote = cluster.send(cluster.node(1), prepare);
+        cluster.simulator.runFor(Duration.ofMillis(200));
+        CompletableFuture<Response> afterTheVote = cluster.send(cluster.node(1), prepare);
+        cluster.simulator.runFor(Duration.ofMillis(200));
+
+        assertThat(Stream.of(first, beforeTheVote, afterTheVote))
+                .allMatch(CompletableFuture::isDone)
+                .map(CompletableFuture::join)
+                .filteredOn(Response.Failure.class::isInstance)
+                .map(vote -> ((Response.Failure) vote).code())
+                .containsExactly(ErrorCode.KEYS_HELD, ErrorCode.KEYS_HELD);
     }
 
     @Test

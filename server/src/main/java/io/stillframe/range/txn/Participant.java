@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes coordinators' prepares and outcomes to this node's ranges. Any thread may call it. */
 final class Participant {
@@ -57,6 +58,7 @@ final class Participant {
                 0,
                 () -> propose(
                         prepare.id(),
+                        command.routingKey(),
                         proposal,
                         WriteCost.of(command, key -> sizes.getOrDefault(key, WriteCost.STORED_BYTES_MAX)),
                         reply));
@@ -92,13 +94,14 @@ final class Participant {
         LogCommand.HoldSpan command = new LogCommand.HoldSpan(hold.id(), hold.anchor(), hold.span());
         propose(
                 hold.id(),
+                null,
                 new Proposal(command, hold.after() + 1, Duration.ZERO, Proposal.Stamper.PLAIN),
                 WriteCost.atMost(command),
                 reply);
     }
 
-    private void propose(TryId id, Proposal proposal, WriteCost cost, Consumer<Response> reply) {
-        room.admit(id, cost.heapBytes(), reply, releasing -> requests.propose(proposal, releasing));
+    private void propose(TryId id, @Nullable Key part, Proposal proposal, WriteCost cost, Consumer<Response> reply) {
+        room.admit(id, part, cost.heapBytes(), reply, releasing -> requests.propose(proposal, releasing));
     }
 
     /** The entry is stamped above the commit, and so is every write that finds the keys free afterwards. */
