@@ -74,6 +74,9 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Times of day that cluster time did not show](unsettled-time.md) | Refusing what cannot be known |
 | [Nodes that move, and copies that run beside their originals](moving-nodes.md) | New addresses, readiness, and twin disks |
 | [A restarted node counts the ranges that it has yet to replay](replay.md) | Ranges that have a log and no replica yet |
+| [What the survivors of a loss cannot know](doubt-after-a-repair.md) | Clocks, users, settings and jobs that a survivor cannot vouch for |
+| [Rights as a lease](rights-as-a-lease.md) | How long a cut-off node serves named users |
+| [Waiting for keys](waiting-for-keys.md) | Contention without refusals |
 | [The time that clients are shown](time-after-an-outage.md) | No answer from a guess at the time |
 
 ## Storage

@@ -21,5 +21,22 @@ redis-benchmark -p 7401 -c 4 -n 8000 --csv TTL k    # then SCAN 0 and SF.NOW, on
 Gets, puts and backups show no change beyond the spread of the runs. Whatever asks for "now" takes 1.2 to 1.7 ms longer, since it
 [waits until that time has passed](time-after-an-outage.md). Those clusters were not warmed up.
 
-Not measured: the main number on cold data, transfers (one client's [guarded ones take turns](bugs/guarded-debit-overtakes-an-earlier-write.md)),
+## Restores
+
+The same machine ran 0.7.0 and 37668841, whose leaders [look for rows that they already have](bugs/import-loads-rows-twice.md).
+
+```sh
+bench/restores --steps folder --keys 4000000 --repeats 1
+```
+
+| | 0.7.0 | With the fixes |
+|---|--:|--:|
+| MB/s | 404, 517, 496 | 341, 461, 471 |
+| CPU seconds a GB | 13.6, 10.5, 10.9 | 16.4, 12.1, 11.8 |
+
+Each run with the fixes was 5 to 16% slower than the one before it. They last only 2 to 3 s, and the cause was not traced.
+
+## Not measured
+
+Nobody timed the main number on cold data, transfers (one client's [guarded ones take turns](bugs/guarded-debit-overtakes-an-earlier-write.md)),
 operators' commands, deletions, and long chains.

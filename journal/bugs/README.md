@@ -46,6 +46,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Restores, rollbacks and standbys
 
+- [A rollback that leaves no witness goes unnoticed](rollback-without-a-witness.md)
 - [A rollback from a long chain killed nodes](rollback-from-a-long-chain-kills-nodes.md)
 - [A rollback after a promotion took the former cluster's state](rollback-after-a-promotion-takes-the-old-clusters-state.md)
 - [A dry run miscounted keys that had expired](dry-run-miscounts-keys-that-have-expired.md)
@@ -112,6 +113,13 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- [Pruning trusted a proof that can miss an error](pruning-trusts-a-proof-that-can-miss-an-error.md)
+- [Pruning left a held backup to a damaged full](pruning-leaves-a-held-backup-to-a-damaged-full.md)
+- [Pruning cut off a held backup that followed rounds](pruning-cuts-off-a-held-backup-that-followed-rounds.md)
+- [A merge took an older moment than the newest](merge-takes-an-older-moment-than-the-newest.md)
+- [A merge makes `backup verify` reject a sound backup of 0.7.0](merge-makes-verify-reject-a-sound-backup-of-0.7.0.md)
+- [`--keep` deletes in favour of a full that is known to be damaged](keep-deletes-in-favour-of-a-full-known-to-be-damaged.md)
+- [A frozen coordinator published a backup after its deletion](frozen-coordinator-publishes-a-deleted-backup.md)
 - [Verifying skipped the backups beyond the log](verify-skips-the-backups-beyond-the-log.md)
 - [A take-over hid the backups beyond the log](take-over-hides-the-backups-beyond-the-log.md)
 - [A merge from a slow bucket never ended](merge-from-a-slow-bucket-never-ends.md)
@@ -158,6 +166,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Certificates and permissions
 
+- [The audit log misses changes after a crash](audit-log-misses-changes-after-a-crash.md)
 - [A node confirmed a revocation that it had not saved](revocation-is-confirmed-but-not-saved.md)
 - [A connection without TLS was not in the audit log](connection-without-tls-is-not-audited.md)
 - [The audit log named another prefix than the one used](audit-log-names-another-prefix.md)
@@ -294,6 +303,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Damaged and full disks
 
+- [Held values filled a small disk](held-values-fill-a-small-disk.md)
 - **Open:** [Pipelined EXPIREs filled every disk for good](pipelined-expires-fill-every-disk-for-good.md)
 - [A nearly full disk ended a schedule's hold before its history was saved](full-disk-ends-a-schedules-hold.md)
 - [A page in memory hid the damage at which a replica had stopped](page-in-memory-hides-damage.md)
@@ -349,6 +359,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Memory, connections and overload
 
+- [A client's own transactions were refused though they could end in time](a-clients-own-transactions-are-refused-too-soon.md)
 - [EXPIREs of tiny values held up other writes](small-expires-hold-up-other-writes.md)
 - **Open:** [Wide `MSET`s at once time out](wide-msets-at-once-time-out.md)
 - [Transactions with one long key killed every node for good](transactions-with-one-long-key-kill-every-node-for-good.md)
@@ -372,6 +383,11 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Range repair
 
+- [A restore whose cancel was lost ran on after a repair](restore-whose-cancel-was-lost-runs-on-after-a-repair.md)
+- [A repair locked its named admin out halfway](repair-locks-its-named-admin-out-halfway.md)
+- [A repair beside a node of 0.7.0 suspended nobody](repair-beside-an-old-node-suspends-nobody.md)
+- **Open:** [A last node's bad block outlasts every repair](last-node-with-a-bad-block-is-never-repaired.md)
+- [An incremental across a repair's window left lost writes in a standby](incremental-across-a-window-leaves-lost-writes-in-a-standby.md)
 - [A repair did not list transactions that it rolled back](transaction-rolled-back-in-a-healthy-range-is-not-listed.md)
 - **Open:** [A survivor with a bad block stalls the repair](survivor-with-a-bad-block-stalls-the-repair.md)
 - [A standby kept the writes that a repair had lost](standby-keeps-lost-writes-after-a-repair.md)
@@ -391,6 +407,9 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Change feeds and breaks in history
 
+- [A copy by `SF.SCAN` and a feed keeps expired keys](redis-scan-and-feed-copy-keeps-expired-keys.md)
+- [`restore --into` from another cluster stopped this one's feeds and scans](own-feed-stops-at-a-restore-from-another-cluster.md)
+- [Busy feeds starved backups](busy-feeds-starve-backups.md)
 - **Open:** [A prefix that was restored from another cluster takes that cluster's timestamps](restored-prefix-takes-former-timestamps.md)
 - [A spare that had been restored in a drill took the former cluster's timestamps](failover-to-a-drilled-spare-takes-former-timestamps.md)
 - **Open:** [Thirty-two restores stop a feed](thirty-two-restores-stop-a-feed.md)
@@ -420,6 +439,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Operators' commands
 
+- [A refused `MULTI` runs its commands one by one](refused-multi-runs-its-commands.md)
 - [A rollback ran after its command had failed](rollback-runs-after-its-command-failed.md)
 - [An old `user set` gave withdrawn rights back](old-user-set-comes-back-after-a-pause.md)
 - [An old `schedule pause` came back and stopped the backups](old-schedule-pause-comes-back-and-stops-backups.md)
@@ -429,6 +449,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Replay at a start
 
+- [Shelving receipts repeated a long anchor, and killed nodes](shelved-receipts-repeat-a-long-anchor-and-kill-nodes.md)
 - [A write was stamped below an earlier one after a split](write-is-stamped-below-an-earlier-one-after-a-split.md)
 - [A write during a replay was stamped below confirmed ones](write-during-replay-is-stamped-below-confirmed-ones.md)
 - [A split, a merge and a kill deleted every copy of two ranges](split-merge-and-kill-deletes-two-ranges.md)
@@ -437,6 +458,27 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- **Open:** [A value that changed in a leader's memory was served](value-changed-in-memory-is-served.md)
+- [`TTL` says zero for a key that was renewed](ttl-says-zero-for-a-key-that-was-renewed.md)
+- [A time that only the metadata group had logged came again](time-proved-by-the-metadata-group-comes-again.md)
+- [Steps of the manual mislead](steps-of-the-manual-mislead.md)
+- [A standby sticks to a damaged full](standby-sticks-to-a-damaged-full.md)
+- [Withdrawn rights outlast a suspension](rights-outlast-a-suspension.md)
+- [A prepare that was sent again got `TOOLARGE`](resent-prepare-gets-toolarge.md)
+- [A replica that waited for room could not leave](replica-that-waits-for-room-cannot-leave.md)
+- [Redis clients were told to retry a timestamp that can never be read](redis-invites-retries-of-an-unreadable-timestamp.md)
+- [Plain leftovers no longer go by themselves](plain-leftovers-no-longer-go-by-themselves.md)
+- **Open:** [Clients and nodes of 0.6.0 keep their wrong answers](old-release-keeps-its-wrong-answers.md)
+- [Connections outlast the authority that opened them](old-authoritys-connections-go-on.md)
+- [A newborn replica is erased for a copy that it does not need](newborn-replica-is-erased-for-a-needless-copy.md)
+- **Open:** [A pause that no clock counts lets a lease run on](hidden-pause-lets-a-lease-run-on.md)
+- [A full with history was listed as unproven just after an upgrade](full-after-an-upgrade-is-unproven.md)
+- [One failed part of a merge ended the other parts' hold](failed-part-ends-the-other-parts-hold.md)
+- [A decision without parts was never forgotten](decision-without-parts-is-never-forgotten.md)
+- **Open:** [A node that is cut off keeps withdrawn rights](cut-off-node-keeps-withdrawn-rights.md)
+- [Contended keys got other clients' writes refused](contended-keys-refuse-other-clients-writes.md)
+- **Open:** [Wall clocks that were ahead at a start were believed for good](clocks-that-are-ahead-at-a-start-are-believed.md)
+- [`changes --cursor` blamed an import that had ended](changes-blames-an-import-that-has-ended.md)
 - [A restart ended the doubt about an old disk's unborn range](restart-ends-the-doubt-about-an-unborn-range.md)
 - [`run` never returned after `close`](run-never-returns-after-close.md)
 - **Open:** [`run` never commits a write at the edge of its scan](run-never-commits-a-write-at-the-edge-of-its-scan.md)
