@@ -33,9 +33,6 @@ final class Dispatcher {
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
     private static final long SPLIT_CHECK_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** By then a transaction that waits for a range that is down has let go of its other keys. */
-    private static final long TURN_NANOS_MAX = Duration.ofSeconds(4).toNanos();
-
     final Loop loop;
     final RpcCaller caller;
     final Nodes nodes;
@@ -379,8 +376,8 @@ final class Dispatcher {
                 giveUp(operation, why);
             } else if (!shed(operation, nowNanos) && operation.isOverdue(nowNanos)) {
                 operation.trustedNanos = nowNanos;
-                if (nowNanos - operation.readyNanos >= TURN_NANOS_MAX) {
-                    operation.endTurn();
+                if (nowNanos - operation.readyNanos >= KeyLines.TURN_NANOS_MAX) {
+                    operation.markStuck();
                 }
                 checkLeader(operation);
             } else if (operation.queuedIn != null) {

@@ -119,6 +119,9 @@ abstract class Operation<T> implements RpcConnection.Listener {
     /** Lets the next in {@link Dispatcher#lines} go, if it has a turn there. */
     void endTurn() {}
 
+    /** Tells {@link Dispatcher#lines} that its turn there has lasted too long. */
+    void markStuck() {}
+
     /** Whether it can be sent there now. If not, it has seen to it that it is woken. */
     boolean prepareFor(RpcConnection connection) {
         return true;

@@ -217,6 +217,13 @@ final class WriteOperation<T> extends Operation<T> {
         }
     }
 
+    @Override
+    void markStuck() {
+        if (placeInLines != null) {
+            placeInLines.markStuck();
+        }
+    }
+
     private void leaveLines() {
         KeyLines.Place left = placeInLines;
         placeInLines = null;

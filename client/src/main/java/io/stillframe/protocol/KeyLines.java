@@ -1,5 +1,6 @@
 package io.stillframe.protocol;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,8 +19,14 @@ import java.util.TreeSet;
  * order of age, so they form no cycle and starve nobody. No right answer rests on this. Only one thread may use it.
  */
 public final class KeyLines {
+    /** By then a transaction that waits for a range that is down has let go of its other keys. */
+    public static final long TURN_NANOS_MAX = Duration.ofSeconds(4).toNanos();
+
     /** One holds the key, and the next is already waiting at its range. */
     private static final int TURNS_PER_KEY = 2;
+
+    /** Those behind a stuck transaction may get stuck too, so many go at once. A window still has room for other keys. */
+    private static final int TURNS_BESIDE_STUCK = 64;
 
     private static final Comparator<Place> OLDEST_FIRST = Comparator.comparingLong(place -> place.serial);
 
@@ -28,6 +35,11 @@ public final class KeyLines {
     private static final class Line {
         final NavigableSet<Place> waiting = new TreeSet<>(OLDEST_FIRST);
         int turns;
+        int stuck;
+
+        boolean isFull() {
+            return turns >= (stuck == 0 ? TURNS_PER_KEY : TURNS_BESIDE_STUCK);
+        }
     }
 
     /** One transaction's place in the lines of its keys. */
@@ -36,6 +48,7 @@ public final class KeyLines {
         private final Set<Key> keys;
         private final Runnable onTurn;
         private boolean hasTurn;
+        private boolean stuck;
 
         private Place(long serial, Set<Key> keys, Runnable onTurn) {
             this.serial = serial;
@@ -47,10 +60,22 @@ public final class KeyLines {
             return hasTurn;
         }
 
+        /** Its turn has lasted too long. It may go on, but no longer takes a turn from those who could end. */
+        public void markStuck() {
+            if (hasTurn && !stuck) {
+                stuck = true;
+                makeWay(-1, 1);
+            }
+        }
+
         /** Ends its turn, or its wait. Call it once. */
         public void leave() {
+            makeWay(hasTurn && !stuck ? -1 : 0, stuck ? -1 : 0);
+        }
+
+        private void makeWay(int turnsTaken, int stuckAdded) {
             NavigableSet<Place> next = new TreeSet<>(OLDEST_FIRST);
-            stepOut(hasTurn ? -1 : 0, next);
+            stepOut(turnsTaken, stuckAdded, next);
             List<Place> called = new ArrayList<>();
             while (!next.isEmpty()) {
                 Place place = next.removeFirst();
@@ -65,26 +90,27 @@ public final class KeyLines {
             hasTurn = true;
             for (Key key : keys) {
                 Line line = lines.get(key);
-                if (line != null && (line.turns >= TURNS_PER_KEY || line.waiting.lower(this) != null)) {
+                if (line != null && (line.isFull() || line.waiting.lower(this) != null)) {
                     line.waiting.add(this);
                     hasTurn = false;
                 }
             }
             if (hasTurn) {
-                stepOut(1, next);
+                stepOut(1, 0, next);
             }
             return hasTurn;
         }
 
         /** Adds those who are then first in its lines to {@code next}. */
-        private void stepOut(int turnsTaken, Set<Place> next) {
+        private void stepOut(int turnsTaken, int stuckAdded, Set<Place> next) {
             for (Key key : keys) {
                 Line line = lines.computeIfAbsent(key, unused -> new Line());
                 line.turns += turnsTaken;
+                line.stuck += stuckAdded;
                 line.waiting.remove(this);
                 if (!line.waiting.isEmpty()) {
                     next.add(line.waiting.first());
-                } else if (line.turns == 0) {
+                } else if (line.turns == 0 && line.stuck == 0) {
                     lines.remove(key);
                 }
             }

@@ -8,6 +8,7 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
@@ -20,12 +21,14 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions across ranges wait for held keys, and then commit. */
@@ -90,12 +93,7 @@ class ContendedTransactionsTest {
                     .allMatch(other -> other.state() == Future.State.SUCCESS);
         }
 
-        List<ErrorCode> refusals = writes.stream()
-                .filter(CompletableFuture::isCompletedExceptionally)
-                .map(write -> Futures.codeOf(write.exceptionNow()))
-                .distinct()
-                .toList();
-        assertThat(refusals).isEmpty();
+        assertThat(errorsOf(writes)).isEmpty();
     }
 
     @Test
@@ -107,12 +105,7 @@ class ContendedTransactionsTest {
         five.place(keys.getLast(), List.of(3, 4, 5));
         five.runFor(Duration.ofSeconds(2));
         long from = five.result(five.client().now());
-        MemoryBudget held = holder.process.memory().budget(NodeMemory.Share.TRANSACTIONS);
-        five.newClient(holder).write(putting(keys).withAnchor(keys.getLast()));
-        five.simulator.await("a prepare", Duration.ofSeconds(5), () -> held.heldBytes() > 0);
-        five.withId(4).kill();
-        five.withId(5).kill();
-        five.runFor(Duration.ofSeconds(5));
+        loseAnchorInMidTransaction(five, holder, keys.getFirst(), keys.getLast());
         AsyncClient client = five.newClient(holder);
         Key other = Key.of(keys.getFirst() + "/other");
         five.result(client.put(other, new byte[1]));
@@ -132,6 +125,87 @@ class ContendedTransactionsTest {
                         .as("the other key's feed")
                         .map(Version::key)
                         .containsExactly(other));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 41", "false, 1", "false, 41"})
+    void transactionsThatCannotEndDoNotShutTheLinesOfTheirOtherKeys(boolean keyIsClosed, int clientCount) {
+        TestCluster five = TestCluster.of(5);
+        five.set("placement.balance", "off");
+        List<Key> keys = five.fill(4).stream().map(Key::of).toList();
+        Key closed = keys.get(0);
+        Key dead = keys.get(1);
+        List<Key> healthy = keys.subList(2, 4);
+        TestNode holder = five.place(closed, List.of(1, 2, 3));
+        five.place(dead, List.of(3, 4, 5));
+        healthy.forEach(key -> five.place(key, List.of(1, 2, 3)));
+        five.runFor(Duration.ofSeconds(2));
+        loseAnchorInMidTransaction(five, holder, closed, dead);
+        List<AsyncClient> clients = IntStream.range(0, clientCount)
+                .mapToObj(_ -> ContentionScenario.gateway(holder))
+                .toList();
+        Write doomed = putting(List.of(keyIsClosed ? closed : dead, healthy.getFirst(), healthy.getLast()));
+        for (int caller = 0; caller < 40; caller++) {
+            clients.get(caller % clientCount).write(doomed);
+        }
+        five.runFor(Duration.ofSeconds(1));
+
+        var behindThem = clients.getLast().write(putting(healthy));
+        five.runFor(Duration.ofSeconds(10));
+        var later = clients.getLast().write(putting(healthy));
+        five.runFor(Duration.ofMillis(500));
+
+        assertThat(behindThem).isCompleted();
+        assertThat(later).isCompleted();
+    }
+
+    @Test
+    void manyGuardedDebitsOfLowBalancesGetNoError() {
+        List<Key> accounts = cluster.fill(6).stream()
+                .map(start -> Key.of(start + "/balance"))
+                .toList();
+        accounts.forEach(account -> cluster.result(cluster.client().increment(account, 100)));
+        cluster.set("placement.balance", "off");
+        accounts.forEach(account -> cluster.call(new Admin.MoveLease(account, 2)));
+        cluster.nodes.forEach(node -> cluster.moveAway(node, Duration.ofMillis(15)));
+        AsyncClient gateway = ContentionScenario.gateway(cluster.nodes.getFirst());
+        Random random = new Random(1);
+        List<CompletableFuture<Response.Written>> writes = new ArrayList<>();
+
+        for (int round = 0; round < 100; round++) {
+            for (long busy = writes.stream().filter(write -> !write.isDone()).count(); busy < 900; busy++) {
+                int from = random.nextInt(6);
+                Key payer = accounts.get(from);
+                Key payee = accounts.get((from + random.nextInt(1, 6)) % 6);
+                int amount = random.nextInt(1, 60);
+                writes.add(gateway.write(new Write(
+                        List.of(new Condition.AtLeast(payer, amount)),
+                        List.of(new Step.Increment(payer, -amount), new Step.Increment(payee, amount)),
+                        false)));
+            }
+            cluster.runFor(Duration.ofMillis(100));
+        }
+
+        KnownIssue.expectedToFail(
+                "OVERLOADED", () -> assertThat(errorsOf(writes)).isEmpty());
+    }
+
+    private static List<ErrorCode> errorsOf(List<CompletableFuture<Response.Written>> writes) {
+        return writes.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(write -> Futures.codeOf(write.exceptionNow()))
+                .distinct()
+                .toList();
+    }
+
+    /** Nodes 4 and 5 must be a majority of the anchor's range. */
+    private static void loseAnchorInMidTransaction(TestCluster five, TestNode holder, Key prepared, Key anchor) {
+        MemoryBudget held = holder.process.memory().budget(NodeMemory.Share.TRANSACTIONS);
+        five.newClient(holder).write(putting(List.of(prepared, anchor)).withAnchor(anchor));
+        five.simulator.await("a prepare", Duration.ofSeconds(5), () -> held.heldBytes() > 0);
+        five.withId(4).kill();
+        five.withId(5).kill();
+        five.runFor(Duration.ofSeconds(5));
     }
 
     /** Sends what the client's {@code run} would, and returns its failure. */

@@ -168,7 +168,7 @@ final class Coordinator {
                 new Proposal(new LogCommand.Forget(replica.start, ids), 0),
                 _ -> loop.execute(() -> ids.forEach(this::endTry))));
         toForget.clear();
-        List.copyOf(unanswered).forEach(Transaction::giveUpIfExpired);
+        List.copyOf(unanswered).forEach(Transaction::checkTime);
         if (!unanswered.isEmpty()) {
             sweepSoon();
         }

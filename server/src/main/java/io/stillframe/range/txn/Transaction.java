@@ -31,6 +31,7 @@ final class Transaction {
     private @Nullable Try current;
     private KeyLines.@Nullable Place place;
     private long serial;
+    private long turnNanos;
     private Stride stride = Stride.SIDE_BY_SIDE;
     private int conflicts;
     private boolean answered;
@@ -73,12 +74,29 @@ final class Transaction {
 
     private boolean takeTurn(ReplicaView view) {
         if (place == null) {
-            place = coordinator.lines.join(
-                    serial,
-                    KeyLines.heldAlone(attempt.write(), view.served()),
-                    () -> coordinator.loop.execute(this::tryAgain));
+            turnNanos = coordinator.loop.nanoTime();
+            place = coordinator.lines.join(serial, KeyLines.heldAlone(attempt.write(), view.served()), this::onTurn);
         }
         return place.hasTurn();
+    }
+
+    private void onTurn() {
+        turnNanos = coordinator.loop.nanoTime();
+        coordinator.loop.execute(this::tryAgain);
+    }
+
+    /** Call it often. */
+    void checkTime() {
+        giveUpIfExpired();
+        if (coordinator.loop.nanoTime() - turnNanos >= KeyLines.TURN_NANOS_MAX) {
+            markStuck();
+        }
+    }
+
+    private void markStuck() {
+        if (place != null) {
+            place.markStuck();
+        }
     }
 
     private void leaveLines() {
@@ -108,7 +126,7 @@ final class Transaction {
     /** It prepares nothing more until that range answers, so that it keeps no other keys from anyone meanwhile. */
     void onUnreachable(Key key) {
         current = null;
-        leaveLines();
+        markStuck();
         problem = unanswered(key);
         giveUpIfExpired();
         if (!answered) {
@@ -125,7 +143,7 @@ final class Transaction {
     }
 
     /** Its client then hears in time that nothing was written. */
-    void giveUpIfExpired() {
+    private void giveUpIfExpired() {
         boolean expired = coordinator.clock.now() > attempt.expiry()
                 || attempt.isOutdatedBy(coordinator.clock.lostNanos() - lostBeforeNanos);
         if (answered || !expired) {
