@@ -11,7 +11,8 @@ client's window, in its coordinator's, and in two nodes' backlogs. So the window
 | **Each sender has two in flight for such a key** | Chosen. `KeyLines` serves both clients and coordinators |
 
 - Keys of the anchor's range, increments and reads have no line, since they are not held alone.
-- A turn ends after 4 s at a client, and at a coordinator when a range does not answer. Ending it once its write was overdue let
+- After 4 s, or when a range does not answer, [others pass a transaction](bugs/stuck-transactions-shut-the-lines-of-healthy-keys.md).
+  Ending a turn once its write was overdue let
   slow writes fill the window again, and failed one of the first 200 `contention` seeds.
 - A client's lines may take half of its limit on outstanding bytes. A gateway's are bounded by its own memory for requests, and a
   coordinator's by the node's backlog of writes. Those two are shared, so thousands of waiters can still fill them.
