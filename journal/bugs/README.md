@@ -39,7 +39,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Clients that follow a restore
 
-- [A client left its healthy cluster for a drill](client-leaves-a-healthy-cluster-for-a-drill.md)
+- **Open:** [A client left its healthy cluster for a drill](client-leaves-a-healthy-cluster-for-a-drill.md)
 - [A restore listener that threw kept its client from following, silently](listener-that-throws-keeps-a-client-from-following.md)
 - [Calls chained in a restore listener went to the lost cluster](listeners-chained-calls-go-to-the-old-cluster.md)
 - [A scan ended early after its client had followed a restore](scan-ends-early-after-following-a-restore.md)
@@ -123,17 +123,17 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Verifying skipped the backups beyond the log](verify-skips-the-backups-beyond-the-log.md)
 - [A take-over hid the backups beyond the log](take-over-hides-the-backups-beyond-the-log.md)
 - [A merge from a slow bucket never ended](merge-from-a-slow-bucket-never-ends.md)
-- **Open:** [A listing that only begins in order stalls backups](listing-that-begins-in-order-stalls-backups.md)
+- [A listing that only begins in order stalls backups](listing-that-begins-in-order-stalls-backups.md)
 - [A listed moment was restored through a damaged full](listed-moment-restores-through-a-damaged-full.md)
 - [A deletion cut off the backups beyond the log](delete-cuts-off-the-backups-beyond-the-log.md)
 - [A store with unsorted listings restored an old state](store-that-lists-out-of-order-restores-an-old-state.md)
 - [A second merge answered with the first one's full](second-merge-answers-with-the-first-ones-full.md)
 - [What `backup verify` found damaged stayed listed as restorable](old-damaged-manifest-stays-listed-as-restorable.md)
-- **Open:** [A merged full forgets the cluster's splits](merged-full-forgets-the-clusters-splits.md)
+- [A merged full forgets the cluster's splits](merged-full-forgets-the-clusters-splits.md)
 - [A merge of a long chain ran out of memory](merge-of-a-long-chain-runs-out-of-memory.md)
 - [A log that lost its end hid the newest backups](lost-end-of-the-log-hides-the-newest-backups.md)
-- **Open:** [A lifecycle rule that frees nothing ends the warning](lifecycle-rule-that-frees-nothing-ends-the-warning.md)
-- **Open:** [A legal hold on one backup stops all pruning](legal-hold-on-one-backup-stops-all-pruning.md)
+- [A lifecycle rule that frees nothing ends the warning](lifecycle-rule-that-frees-nothing-ends-the-warning.md)
+- [A legal hold on one backup stops all pruning](legal-hold-on-one-backup-stops-all-pruning.md)
 - [`--keep` deleted the last sound full](keep-deletes-the-last-sound-merged-full.md)
 - [A former owner's merge completed with the other cluster's data](former-owners-merge-completes-with-the-other-clusters-data.md)
 - [One failed merge stopped later merges and all pruning](failed-merge-stops-later-merges-and-pruning.md)
@@ -177,9 +177,9 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## The Redis protocol
 
-- **Open:** [A `MULTI` of `TTL`s on large values is refused](multi-of-ttls-on-large-values-is-refused.md)
-- **Open:** [`MSETNX` after a write in `MULTI` is refused](msetnx-after-a-write-in-multi-is-refused.md)
-- **Open:** [`PEXPIREAT ... LT` takes an equal deadline for an earlier one](expire-lt-takes-an-equal-deadline-for-an-earlier-one.md)
+- [A `MULTI` of `TTL`s on large values is refused](multi-of-ttls-on-large-values-is-refused.md)
+- [`MSETNX` after a write in `MULTI` is refused](msetnx-after-a-write-in-multi-is-refused.md)
+- [`PEXPIREAT ... LT` takes an equal deadline for an earlier one](expire-lt-takes-an-equal-deadline-for-an-earlier-one.md)
 - [`EXPIRE ... LT` of far deadlines never committed across ranges](expire-lt-of-far-deadlines-never-commits-across-ranges.md)
 - [The metrics missed most errors that Redis clients got](metrics-miss-the-errors-of-redis-clients.md)
 - **Open:** [A node that had been frozen refused new Redis writes](thawed-node-refuses-new-redis-writes.md)
@@ -304,7 +304,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 ## Damaged and full disks
 
 - [Held values filled a small disk](held-values-fill-a-small-disk.md)
-- **Open:** [Pipelined EXPIREs filled every disk for good](pipelined-expires-fill-every-disk-for-good.md)
+- [Pipelined EXPIREs filled every disk for good](pipelined-expires-fill-every-disk-for-good.md)
 - [A nearly full disk ended a schedule's hold before its history was saved](full-disk-ends-a-schedules-hold.md)
 - [A page in memory hid the damage at which a replica had stopped](page-in-memory-hides-damage.md)
 - **Open:** [Damage in the log cost the whole node at once](damaged-logs-cost-whole-nodes.md)
@@ -335,7 +335,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Sound disks were taken for copies after a peer's absence](sound-disks-taken-for-copies-after-an-absence.md)
 - [RocksDB's list of tables: a torn write was damage, and damage a torn write](torn-manifest-sets-a-sound-store-aside.md)
 - [Two bad blocks in different ranges stopped the whole cluster](two-bad-blocks-stop-the-whole-cluster.md)
-- [Damage across an idle log's last two batches passed for a torn write](wiped-end-of-an-idle-log.md)
+- **Open:** [Damage across an idle log's last two batches passed for a torn write](wiped-end-of-an-idle-log.md)
 
 ## Placement and bad links
 
@@ -359,13 +359,14 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Memory, connections and overload
 
+- [Stuck transactions shut the lines of healthy keys](stuck-transactions-shut-the-lines-of-healthy-keys.md)
 - [A client's own transactions were refused though they could end in time](a-clients-own-transactions-are-refused-too-soon.md)
 - [EXPIREs of tiny values held up other writes](small-expires-hold-up-other-writes.md)
-- **Open:** [Wide `MSET`s at once time out](wide-msets-at-once-time-out.md)
+- [Wide `MSET`s at once time out](wide-msets-at-once-time-out.md)
 - [Transactions with one long key killed every node for good](transactions-with-one-long-key-kill-every-node-for-good.md)
-- **Open:** [`SCAN` with a long pattern stalls other clients' writes](scan-with-a-pattern-stalls-other-clients-writes.md)
+- [`SCAN` with a long pattern stalls other clients' writes](scan-with-a-pattern-stalls-other-clients-writes.md)
 - [A large transaction was told to retry for ever](large-transaction-is-told-to-retry-for-ever.md)
-- **Open:** [Contended `MSET`s get `OVERLOADED`, and so do other writes](contended-msets-get-overloaded.md)
+- [Contended `MSET`s get `OVERLOADED`, and so do other writes](contended-msets-get-overloaded.md)
 - [Writes behind a client's own transactions timed out in an overload](writes-behind-a-clients-transactions-time-out.md)
 - **Open:** [A flood of huge `MSET`s stalls small writes](large-msets-stall-small-writes.md)
 - [Expiring large values across ranges killed every node](expiring-large-values-across-ranges-kills-every-node.md)
@@ -389,11 +390,11 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - **Open:** [A last node's bad block outlasts every repair](last-node-with-a-bad-block-is-never-repaired.md)
 - [An incremental across a repair's window left lost writes in a standby](incremental-across-a-window-leaves-lost-writes-in-a-standby.md)
 - [A repair did not list transactions that it rolled back](transaction-rolled-back-in-a-healthy-range-is-not-listed.md)
-- **Open:** [A survivor with a bad block stalls the repair](survivor-with-a-bad-block-stalls-the-repair.md)
+- [A survivor with a bad block stalls the repair](survivor-with-a-bad-block-stalls-the-repair.md)
 - [A standby kept the writes that a repair had lost](standby-keeps-lost-writes-after-a-repair.md)
 - **Open:** [A slow wall clock ends a repair's window early](slow-wall-clock-ends-the-window-of-loss-early.md)
-- **Open:** [The repair of a standby is always refused](repair-of-a-standby-is-always-refused.md)
-- **Open:** [A repair gives a revoked user its rights back](repair-gives-a-revoked-user-its-rights-back.md)
+- [The repair of a standby is always refused](repair-of-a-standby-is-always-refused.md)
+- [A repair gives a revoked user its rights back](repair-gives-a-revoked-user-its-rights-back.md)
 - [A repair reported a plain failure after it had shut nodes out](repair-fails-plainly-after-its-ban.md)
 - [A repair did not name an import that it cut](repair-does-not-name-an-import-that-it-cuts.md)
 - [A new schedule followed a backup with lost writes](new-schedule-follows-a-backup-with-lost-writes.md)
@@ -410,19 +411,19 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A copy by `SF.SCAN` and a feed keeps expired keys](redis-scan-and-feed-copy-keeps-expired-keys.md)
 - [`restore --into` from another cluster stopped this one's feeds and scans](own-feed-stops-at-a-restore-from-another-cluster.md)
 - [Busy feeds starved backups](busy-feeds-starve-backups.md)
-- **Open:** [A prefix that was restored from another cluster takes that cluster's timestamps](restored-prefix-takes-former-timestamps.md)
+- [A prefix that was restored from another cluster takes that cluster's timestamps](restored-prefix-takes-former-timestamps.md)
 - [A spare that had been restored in a drill took the former cluster's timestamps](failover-to-a-drilled-spare-takes-former-timestamps.md)
-- **Open:** [Thirty-two restores stop a feed](thirty-two-restores-stop-a-feed.md)
+- [Thirty-two restores stop a feed](thirty-two-restores-stop-a-feed.md)
 - [A scan that was resumed after a failover ended early](scan-resumed-after-a-failover-ends-early.md)
 - [A moment before the cluster existed was restored as empty](moment-before-the-cluster-existed-restores-empty.md)
 - [`history` showed a cancelled import's rows](history-shows-a-cancelled-imports-rows.md)
-- **Open:** [A feed starves beside a throttled backup](feed-starves-beside-a-throttled-backup.md)
+- [A feed starves beside a throttled backup](feed-starves-beside-a-throttled-backup.md)
 - [A promoted standby took the former cluster's `resolved`](feed-resumed-after-a-failover-is-not-refused.md)
 - [A feed's `resolved` lay in the middle of an import](feed-resolves-in-the-middle-of-an-import.md)
 - [A feed went on across a restore of the cluster](feed-goes-on-across-a-restore-of-the-cluster.md)
 - [A feed from the middle of an import missed rows](feed-from-the-middle-of-an-import-misses-rows.md)
-- **Open:** [A feed's consumer never learns of new nodes](feed-consumer-never-learns-of-new-nodes.md)
-- [A cancelled rollback left versions that no feed showed](cancelled-rollback-changes-versions-that-no-feed-shows.md)
+- [A feed's consumer never learns of new nodes](feed-consumer-never-learns-of-new-nodes.md)
+- **Open:** [A cancelled rollback left versions that no feed showed](cancelled-rollback-changes-versions-that-no-feed-shows.md)
 
 ## Imports
 
@@ -430,7 +431,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A second CSV header in another order swapped keys and values](second-csv-header-in-another-order-swaps-columns.md)
 - [Plain text in JSON lines was imported as other bytes](plain-text-json-is-imported-as-other-bytes.md)
 - [An import from a cut pipe stored a cut balance](import-of-a-cut-pipe-stores-a-cut-balance.md)
-- **Open:** [An import loads some rows twice](import-loads-rows-twice.md)
+- [An import loads some rows twice](import-loads-rows-twice.md)
 - [An import of hex text filled the disk](import-fills-the-disk.md)
 - [A CSV row with a field too many was cut](csv-row-with-too-many-fields-is-cut-silently.md)
 - [A CSV row with too few fields was imported](csv-row-with-too-few-fields-is-imported.md)
@@ -458,6 +459,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- **Open:** [Guarded debits of low balances get `OVERLOADED`](guarded-debits-get-overloaded.md)
 - **Open:** [A value that changed in a leader's memory was served](value-changed-in-memory-is-served.md)
 - [`TTL` says zero for a key that was renewed](ttl-says-zero-for-a-key-that-was-renewed.md)
 - [A time that only the metadata group had logged came again](time-proved-by-the-metadata-group-comes-again.md)
@@ -481,10 +483,10 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [`changes --cursor` blamed an import that had ended](changes-blames-an-import-that-has-ended.md)
 - [A restart ended the doubt about an old disk's unborn range](restart-ends-the-doubt-about-an-unborn-range.md)
 - [`run` never returned after `close`](run-never-returns-after-close.md)
-- **Open:** [`run` never commits a write at the edge of its scan](run-never-commits-a-write-at-the-edge-of-its-scan.md)
-- **Open:** [A named user's `now()` depends on one node](named-users-now-depends-on-one-node.md)
-- **Open:** [`history` hangs during an upgrade](history-hangs-during-an-upgrade.md)
-- **Open:** [The console misleads about some jobs and dead nodes](console-misleads-about-jobs-and-dead-nodes.md)
+- [`run` never commits a write at the edge of its scan](run-never-commits-a-write-at-the-edge-of-its-scan.md)
+- [A named user's `now()` depends on one node](named-users-now-depends-on-one-node.md)
+- [`history` hangs during an upgrade](history-hangs-during-an-upgrade.md)
+- [The console misleads about some jobs and dead nodes](console-misleads-about-jobs-and-dead-nodes.md)
 - [The command line of 0.6.0 could not list jobs after an import or a merge](old-command-line-cannot-list-jobs.md)
 - [A repair brought back the rows of a cancelled restore](repair-brings-back-a-cancelled-restore.md)
 - [A change feed went on over the writes that a repair had lost](feed-goes-on-over-lost-writes.md)
