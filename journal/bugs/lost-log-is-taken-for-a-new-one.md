@@ -31,7 +31,7 @@ without a reboot is always rebuilt, even if nothing acknowledged was lost.
 **Cause.** A crash could tear the file, and a log need not have one. So a missing or unreadable file proved nothing.
 
 **Fix.** Every start writes the file anew, by a rename. It holds two notes, written in turn, each after its batch is synced. A crash can
-tear only one, and then the log goes on beyond the other. Any other state is damage, once the identity shows that no earlier release can have run.
+tear only one, and then the log goes on beyond the other. Any other state is damage, once the identity shows that [this release has opened the log](first-start-of-an-upgrade-cut-short-sets-data-aside.md).
 
 **In a mixed cluster** the old rule holds. Release 0.7.0 reads the first note, which has its old place and form.
 
@@ -41,5 +41,6 @@ note was older than the batch's start.
 **Tests.** `WalTest.aLostEndIsNoticedThoughItsNoteIsLostToo` and `aNoteThatIsTornAsItIsWrittenIsNoDamage`.
 
 **Cost.** Two more syncs at a start. A node that loses only `synced-to` now counts as damaged, since it cannot tell whether it lost more.
+[An operator can overrule that](lone-node-has-no-way-back-after-its-note-is-damaged.md).
 
 **No fix is possible** if both files go back to an earlier, sound state. That is [a disk that was rolled back](rollback-without-a-witness.md).

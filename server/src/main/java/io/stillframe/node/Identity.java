@@ -27,6 +27,9 @@ record Identity(
     /** The same fields, once this release has run on the directory as a member. Earlier releases refuse it. */
     static final int FORMAT_AFTER_UPGRADE = 4;
 
+    /** The same, once this release has also opened the log. A start can end between the two. */
+    static final int FORMAT_WITH_LOG_NOTES = 5;
+
     static final int FORMAT_OF_V07 = 3;
 
     static Identity blank(RandomGenerator random, String address) {

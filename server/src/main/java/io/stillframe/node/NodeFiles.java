@@ -208,10 +208,15 @@ final class NodeFiles {
 
     /** Keeps out the releases that would misread what this node may now store. */
     private void shutOutEarlierReleases() throws IOException {
-        if (format < Identity.FORMAT_AFTER_UPGRADE) {
+        raiseFormat(Identity.FORMAT_AFTER_UPGRADE);
+    }
+
+    /** Blocks. */
+    void raiseFormat(int least) throws IOException {
+        if (format < least) {
             Identity identity = Objects.requireNonNull(identityOnDisk);
-            disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(Identity.FORMAT_AFTER_UPGRADE)));
-            format = Identity.FORMAT_AFTER_UPGRADE;
+            disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(least)));
+            format = least;
         }
     }
 
@@ -258,11 +263,11 @@ final class NodeFiles {
         } catch (IOException malformed) {
             throw new DamagedIdentityException(malformed);
         }
-        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_AFTER_UPGRADE) {
+        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_WITH_LOG_NOTES) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "the data directory has format %d, and this Stillframe reads up to %d; run the version that wrote it"
-                            .formatted(identity.format(), Identity.FORMAT_AFTER_UPGRADE));
+                            .formatted(identity.format(), Identity.FORMAT_WITH_LOG_NOTES));
         }
         return identity;
     }

@@ -56,6 +56,7 @@ record Replicas(
             if (isNew) {
                 files.write(identity.withReplicasCreated());
             }
+            files.raiseFormat(Identity.FORMAT_WITH_LOG_NOTES);
             return start(config, identity, roster, self, listener, store, log, threads);
         } catch (IOException | RuntimeException failure) {
             log.close();
@@ -70,7 +71,7 @@ record Replicas(
         if (identity.format() < Identity.FORMAT_OF_V07) {
             return Wal.Past.ANY_RELEASE;
         }
-        return identity.format() < Identity.FORMAT_AFTER_UPGRADE ? Wal.Past.SINCE_V07 : Wal.Past.THIS_RELEASE;
+        return identity.format() < Identity.FORMAT_WITH_LOG_NOTES ? Wal.Past.SINCE_V07 : Wal.Past.THIS_RELEASE;
     }
 
     private static Replicas start(

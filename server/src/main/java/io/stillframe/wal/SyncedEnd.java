@@ -13,6 +13,10 @@ import java.nio.ByteBuffer;
 final class SyncedEnd {
     private static final String NAME = "synced-to";
     private static final String DRAFT = NAME + ".new";
+
+    /** An operator makes this file to accept the log's end as it is found, for one start. */
+    private static final String EXCUSE = NAME + ".lost";
+
     private static final int FORMAT_VERSION = 1;
     private static final int BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
     private static final long UNREADABLE = -1;
@@ -34,6 +38,10 @@ final class SyncedEnd {
         draft.close();
         directory.rename(DRAFT, NAME);
         directory.sync();
+        if (directory.list().contains(EXCUSE)) {
+            directory.delete(EXCUSE);
+            directory.sync();
+        }
         file = directory.open(NAME);
     }
 
@@ -52,7 +60,8 @@ final class SyncedEnd {
             throw new DamagedLogException("it ends at byte " + end + ", and had been synced up to " + synced);
         }
         boolean mayBeTorn = synced != UNREADABLE && end > synced;
-        if (past == Wal.Past.THIS_RELEASE && Math.min(first, second) == UNREADABLE && !mayBeTorn) {
+        boolean required = past == Wal.Past.THIS_RELEASE && !directory.list().contains(EXCUSE);
+        if (required && Math.min(first, second) == UNREADABLE && !mayBeTorn) {
             throw new DamagedLogException(NAME + " is missing or unreadable, so the log may have lost its end");
         }
     }

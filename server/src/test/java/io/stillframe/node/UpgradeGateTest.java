@@ -178,7 +178,7 @@ class UpgradeGateTest {
     void earlierReleasesRefuseADirectoryThatThisOneHasRunOn() {
         found(Release.V0_6_0);
 
-        assertThat(formatOf(cluster.nodes.getFirst())).isEqualTo(4);
+        assertThat(formatOf(cluster.nodes.getFirst())).isEqualTo(5);
     }
 
     @Test

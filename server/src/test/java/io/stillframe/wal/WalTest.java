@@ -238,6 +238,28 @@ class WalTest {
     }
 
     @Test
+    void anOperatorCanExcuseLostNotesForOneStart() throws IOException {
+        open(folder.mount(), SMALL);
+        wal.setOnlyCopy(true);
+        SimFolder shorter = folder.copy();
+        append(1, 100);
+        process.kill();
+        shorter.files().put("synced-to", folder.files().remove("synced-to"));
+        folder.mount().open("synced-to.lost").close();
+        shorter.mount().open("synced-to.lost").close();
+
+        open(folder.mount(), SMALL, Wal.Past.THIS_RELEASE);
+
+        assertThat(wal.log(1).lastIndex()).isEqualTo(1);
+        process.kill();
+        folder.files().remove("synced-to");
+        assertThatThrownBy(() -> open(folder.mount(), SMALL, Wal.Past.THIS_RELEASE))
+                .hasMessageContaining("synced-to is missing or unreadable");
+        assertThatThrownBy(() -> open(shorter.mount(), SMALL, Wal.Past.THIS_RELEASE))
+                .hasMessageContaining("had been synced up to");
+    }
+
+    @Test
     void aLogThatNeverFallsIdleNotesItsEndToo() throws IOException {
         open(folder.mount(), SMALL);
         SimFolder before = folder.copy();
