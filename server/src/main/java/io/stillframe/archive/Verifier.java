@@ -122,7 +122,7 @@ final class Verifier {
         Set<BackupSummary> backups = new LinkedHashSet<>(chain == null ? List.of() : chain.backups());
         backups.add(backup);
         read(backups);
-        Verification result = result(backups, inventory.wholeView(), List.of(), List.of(), List.of());
+        Verification result = result(backups, beyondTheLog.wholeView(), List.of(), List.of(), List.of());
         if (!result.backups().contains(backup.id())) {
             throw ArchiveException.refused("backup " + backup.id() + " was deleted while it was being verified");
         }

@@ -121,6 +121,17 @@ class CollectionRepairTest {
         assertThat(archive.verify(null, Runnable::run).problems()).anyMatch(problem -> problem.contains("inc-200-300"));
     }
 
+    @Test
+    void verifyingOneBackupKeepsTheNoteOfDamageBeyondTheLog() {
+        loseTheEntriesOfTwoIncrementals();
+        History.flipABitOf(destination, "inc-200-300");
+        archive.verify(null, Runnable::run);
+
+        assertThat(archive.verify("full-100", Runnable::run).problems()).isEmpty();
+
+        assertThat(destination.list(Layout.DAMAGE)).containsExactly("inc-200-300" + DamageNotes.OF_DATA);
+    }
+
     private void loseTheEntriesOfTwoIncrementals() {
         history.backUp(archive, full(100));
         List<String> kept = filesIn(Layout.LOG);
