@@ -102,7 +102,14 @@ public final class ReadBack {
         try {
             check.run();
         } catch (ArchiveException failure) {
-            throw failure.isRetryable() ? failure : ArchiveException.refused(refusal(backupId, failure.getMessage()));
+            if (failure.isRetryable()) {
+                throw failure;
+            }
+            throw ArchiveException.refused(
+                    failure.mayPass()
+                            ? "nothing was deleted, because backup " + backupId + " could not be checked: "
+                                    + failure.getMessage()
+                            : refusal(backupId, failure.getMessage()));
         }
     }
 

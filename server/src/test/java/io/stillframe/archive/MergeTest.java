@@ -487,6 +487,20 @@ class MergeTest {
     }
 
     @Test
+    void anArchivedInputIsNotReportedAsDamageOfTheMerge() {
+        String merged = merge(merger, 250L);
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == MemoryDestination.Operation.READ && Layout.belongsTo("full-100", name)) {
+                throw new SetupException(name + " is archived", null);
+            }
+        });
+
+        assertThatThrownBy(() -> merger.deletions().delete(Set.of("full-100", "inc-100-200"), 0, Runnable::run))
+                .hasMessageContainingAll(
+                        "nothing was deleted", merged + " could not be checked", "full-100", "archived");
+    }
+
+    @Test
     void aCollectionThatAnEarlierReleaseMayStillPruneIsRefused() {
         MemoryDestination old = new MemoryDestination();
         history.backUp(History.withoutLog(old, null), full(100), History.incremental(100, 200));
