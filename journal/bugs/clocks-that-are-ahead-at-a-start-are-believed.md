@@ -10,7 +10,10 @@ a day to live was gone, and cluster time stayed a year ahead.
 **Fix.** An outage of over 90 days gets the probation of a jump. For ten minutes the cluster does not take up that time, and `status` and the log say why. If the clocks
 are set meanwhile, it starts at once, and nothing has expired. No message changes. In a mixed cluster a node of 0.7.0 still starts the time at once.
 
-**Tests.** `WallClockTest.clocksThatAreAYearAheadAtAStartChangeNothingIfTheyAreSetInTime`, and the two after it. One of those shows the open part.
+**Second fix.** A tester of that fix showed on real processes that a lone node still believed its clock at once. Its replicas run a moment before its saved timelines
+bind it, and in that moment it followed its wall clock, as a new cluster does. The outage then seemed to be none. Now a node with saved timelines never does that.
+
+**Tests.** `WallClockTest.clocksThatAreAYearAheadAtAStartChangeNothingIfTheyAreSetInTime`, and the three after it. One of those shows the open part.
 
 **Cost.** A cluster that really was off for so long takes no writes for ten minutes.
 

@@ -377,6 +377,11 @@ public final class Node implements Self, OwnNode {
     /** Takes events from the range loop, which may come before the services have started. */
     private final class RangeEvents implements RangeListener {
         @Override
+        public boolean hasSavedTimelines() {
+            return !files.timelinesAtStart().timelines().isEmpty();
+        }
+
+        @Override
         public void onMetaLease(MetaLease lease) {
             // The task is run by the loop itself, so that a failure in it stops the node and is not lost in a future.
             services.thenAccept(started -> loop.execute(() -> started.agent().lead(lease)));

@@ -16,4 +16,9 @@ public interface RangeListener {
 
     /** A peer has seen this node further on than its disk is. It must set its data aside and rejoin as new. */
     void onStaleDisk(String evidence);
+
+    /** Whether the node started with saved timelines. They bind it only a moment after its replicas have begun to run. */
+    default boolean hasSavedTimelines() {
+        return false;
+    }
 }

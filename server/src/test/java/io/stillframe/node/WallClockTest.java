@@ -390,6 +390,28 @@ class WallClockTest {
     }
 
     @Test
+    void aLoneNodeDoubtsAnOutageOfAYearThoughItsRangesRunBeforeItsTimekeeper() {
+        TestCluster cluster = new TestCluster();
+        TestNode node = cluster.add("");
+        node.join = List.of(node.address);
+        node.singleNode = true;
+        node.start();
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        cluster.put("k", "old");
+        cluster.runFor(Duration.ofSeconds(20));
+        switchOff(cluster);
+        setWallErrors(cluster.nodes, Duration.ofDays(365));
+        node.startOn(node.disk.onLogOpened((_, _) -> node.stall("control", Duration.ofSeconds(1))));
+        cluster.runFor(Duration.ofMinutes(2));
+
+        setWallErrors(cluster.nodes, Duration.ZERO);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(offBy(cluster, node)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
     void anOutageOfAYearIsBelievedAfterTenMinutes() {
         TestCluster cluster = startedAgainWith(Duration.ofDays(365));
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("off for 365 days"));

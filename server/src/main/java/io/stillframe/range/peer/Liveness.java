@@ -54,6 +54,9 @@ public final class Liveness implements Promises, Heartbeats {
         /** Whether some range has this node as its only voter, so that no peer can confirm its wall clock. */
         boolean standsAlone();
 
+        /** Whether a timeline from before the node's start binds it, or is about to. */
+        boolean hasSavedTimelines();
+
         /** A promise to or from the peer began or ended, or the peer restarted. */
         void onPeerChanged(int node, boolean restarted);
     }
@@ -349,7 +352,7 @@ public final class Liveness implements Promises, Heartbeats {
 
     /** Until the cluster has a timeline, moves up to the latest time that a majority of wall clocks have reached. */
     private void followWallClocks(long now) {
-        if (clock.isOrdered()) {
+        if (clock.isOrdered() || listener.hasSavedTimelines()) {
             return;
         }
         List<Long> walls = new ArrayList<>(List.of(environment.wallNanos()));

@@ -48,6 +48,11 @@ public final class NodeHealth implements Liveness.Listener {
     }
 
     @Override
+    public boolean hasSavedTimelines() {
+        return listener.hasSavedTimelines();
+    }
+
+    @Override
     public boolean standsAlone() {
         List<Integer> onlySelf = List.of(self);
         return replicas.all().stream()
