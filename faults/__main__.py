@@ -24,6 +24,8 @@ from faults.recorder.drills import DRILLS, Drills
 from harness.cluster import Node
 from harness.command_line import LAUNCHER, CommandLine
 
+LONG_OUTAGE_RETENTION = 180
+
 
 def run_check(options):
     verdict = Verdict(record.read(options.dir), list(Promise) if options.every_promise else ALWAYS_TESTED)
@@ -70,6 +72,8 @@ def run_local(options):
         isolation.enter()
     elif set(kinds) & set(nemesis.ISOLATED_FAULTS):
         sys.exit("Partitions, power cuts, volume snapshots and full disks need --isolate.")
+    if "long-outage" in kinds and options.retention < LONG_OUTAGE_RETENTION:
+        sys.exit(f"The checker needs incrementals across a long outage, so give --retention {LONG_OUTAGE_RETENTION}.")
     keep = options.dir is not None
     options.dir = (options.dir or Path(tempfile.mkdtemp(prefix="stillframe-faults-"))).resolve()
     print(f"The record and the nodes' logs are in {options.dir}", flush=True)

@@ -36,7 +36,26 @@ bench/restores --steps folder --keys 4000000 --repeats 1
 
 Each run with the fixes was 5 to 16% slower than the one before it. They last only 2 to 3 s, and the cause was not traced.
 
+## Transfers
+
+The same for 0.7.0 and b83872c6.
+
+```sh
+bench/transfers --keys 200000 --traffic pay,skewed --warm-up 15 --seconds 6
+```
+
+| | 0.7.0 | With the fixes |
+|---|--:|--:|
+| Uniform, thousands a second | 46.1, 66.8, 59.3 | 55.1, 58.5, 57.1 |
+| Uniform, p99 ms | 247, 101, 98 | 122, 110, 122 |
+| Skewed, thousands a second | 17.3, 25.6, 25.6 | 8.4, 8.3, 8.4 |
+| Skewed, median ms | 22, 23, 23 | 283, 283, 283 |
+| Skewed, p99 ms | 1,327, 672, 709 | 631, 635, 623 |
+
+Skewed transfers lost half to two thirds of their rate. Two fixes could cause that, and they were not timed apart: a client's
+[guarded debits take turns](bugs/guarded-debit-overtakes-an-earlier-write.md), and a sender keeps [only two transactions in flight for a held key](waiting-for-keys.md).
+
 ## Not measured
 
-Nobody timed the main number on cold data, transfers (one client's [guarded ones take turns](bugs/guarded-debit-overtakes-an-earlier-write.md)),
-operators' commands, deletions, and long chains.
+Nobody timed the main number on cold data, operators' commands, deletions, long chains or a standby's rounds. The first table predates
+the checksums of cached values, and `TTL`'s second read of a key with a deadline.

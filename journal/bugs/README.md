@@ -113,6 +113,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- [Verifying one backup erased another one's note of damage](verify-of-one-backup-erases-another-ones-damage-note.md)
+- [An archived input was reported as a damaged merge](archived-input-is-reported-as-a-damaged-merge.md)
 - [Pruning trusted a proof that can miss an error](pruning-trusts-a-proof-that-can-miss-an-error.md)
 - [Pruning left a held backup to a damaged full](pruning-leaves-a-held-backup-to-a-damaged-full.md)
 - [Pruning cut off a held backup that followed rounds](pruning-cuts-off-a-held-backup-that-followed-rounds.md)
@@ -459,6 +461,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- [A lone node that lost only `synced-to` had no way back to its data](lone-node-has-no-way-back-after-its-note-is-damaged.md)
+- [An upgrade's first start was cut short, and the next set sound data aside](first-start-of-an-upgrade-cut-short-sets-data-aside.md)
 - **Open:** [Guarded debits of low balances get `OVERLOADED`](guarded-debits-get-overloaded.md)
 - **Open:** [A value that changed in a leader's memory was served](value-changed-in-memory-is-served.md)
 - [`TTL` says zero for a key that was renewed](ttl-says-zero-for-a-key-that-was-renewed.md)
