@@ -54,3 +54,15 @@ In one seed a follower missed a split, was removed from the left half, and so lo
 With spare nodes, the check therefore demands a majority.
 
 The count then found [a replica that was erased needlessly](bugs/newborn-replica-is-erased-for-a-needless-copy.md).
+
+## On real processes
+
+The fault test's `long-outage`, `remove` and `paused-command` ran together three times, with four nodes.
+
+| Cores | Retention | Result |
+|--:|--:|---|
+| 3 | 60 s | Failed: clients of healthy nodes got errors, also with no fault. Those that it printed were [refusals of the Java client's own backlog](bugs/a-clients-own-transactions-are-refused-too-soon.md) |
+| 13 | 60 s | Failed: the outage took 68 s, so the next incremental was refused, and the checker could not place later writes |
+| 18 | 180 s | Passed, with each fault once |
+
+So `long-outage` demands the longer retention. On 0.7.0, `paused-command` fails for its own reason. The other two were not run there.
