@@ -481,7 +481,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A full with history was listed as unproven just after an upgrade](full-after-an-upgrade-is-unproven.md)
 - [One failed part of a merge ended the other parts' hold](failed-part-ends-the-other-parts-hold.md)
 - [A decision without parts was never forgotten](decision-without-parts-is-never-forgotten.md)
-- **Open:** [A node that is cut off keeps withdrawn rights](cut-off-node-keeps-withdrawn-rights.md)
+- [A node that is cut off keeps withdrawn rights](cut-off-node-keeps-withdrawn-rights.md)
 - [Contended keys got other clients' writes refused](contended-keys-refuse-other-clients-writes.md)
 - **Open:** [Wall clocks that were ahead at a start were believed for good](clocks-that-are-ahead-at-a-start-are-believed.md)
 - [`changes --cursor` blamed an import that had ended](changes-blames-an-import-that-has-ended.md)

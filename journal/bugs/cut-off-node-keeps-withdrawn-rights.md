@@ -6,7 +6,7 @@
 
 **Cause.** A node went by its last settings until it heard of newer ones.
 
-**Fix.** [Rights are a lease](../rights-as-a-lease.md) of 15 s. That entry has the cost, and what stays open.
+**Fix.** [Rights are a lease](../rights-as-a-lease.md) of 15 s. That entry has the cost.
 
 **A mixed cluster.** Nodes of 0.7.0 keep the bug. Upgraded ones renew only from the leader until every node runs 0.7.1.
 
@@ -15,6 +15,8 @@
 The simulator's `rights` scenario noticed the lease's removal in 9 of 12 seeds, and a command that succeeds without a majority in 2 of 12.
 Only `UsersTest` notices if peers do not renew the lease.
 
-**Open.** A tester cut two of four real nodes off, and added a fifth to the others. `user revoke` then succeeded and promised 15 s, but the two still took
-the user's writes 40 s later. They are half of the nodes that they know of. A new leader cannot tell which members a silent node knows of. No fix was built.
-`UsersTest.aRevocationThatSucceedsAfterTheClusterGrewBindsThoseThatWereCutOffBefore` is expected to fail.
+**The first fix had two holes.** A tester cut two of four real nodes off, and added a fifth to the others. `user revoke` then succeeded and promised 15 s,
+but the two still took the user's writes 40 s later: they were half of the nodes that they knew of. And half of the nodes could renew each other's
+leases for ever. The settings now name the witnesses, and peers renew for an hour at most.
+Two tests that had been expected to fail show these: `UsersTest.aRevocationThatSucceedsAfterTheClusterGrewBindsThoseThatWereCutOffBefore`
+and `aRevocationThatMostNodesLackFailsAndBindsThemWithinAnHour`. The second had asked for 15 s, which no rule can give that also serves users while the metadata group is down.

@@ -78,9 +78,7 @@ public final class RightsScenario {
 
     private void form() {
         for (int left = simulator.random().nextInt(3, 8); left > 0; left--) {
-            TestNode node = cluster.add("");
-            node.network = network -> new UserNetwork(network, USER, false);
-            node.start();
+            addNode().start();
         }
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());
@@ -102,6 +100,9 @@ public final class RightsScenario {
         Fault fault = simulator.pick(List.of(Fault.values()));
         simulator.count("faults: " + fault);
         nodes.subList(0, victims).forEach(victim -> strike(fault, victim, rest));
+        if (fault == Fault.CUT && 2 * victims >= nodes.size()) {
+            outgrow(nodes.subList(0, victims), rest);
+        }
         runForUpTo(Duration.ofSeconds(6));
 
         kept = kept.subList(1, kept.size());
@@ -139,6 +140,24 @@ public final class RightsScenario {
                 }
             }
         }
+    }
+
+    /** The victims become a minority, and do not know it. */
+    private void outgrow(List<TestNode> victims, List<TestNode> rest) {
+        simulator.count("growths");
+        for (int i = 0; i < 2; i++) {
+            TestNode added = addNode();
+            victims.forEach(victim -> strike(Fault.CUT, victim, List.of(added)));
+            added.join = List.of(rest.getFirst().address);
+            added.start();
+        }
+        cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    private TestNode addNode() {
+        TestNode node = cluster.add("");
+        node.network = network -> new UserNetwork(network, USER, false);
+        return node;
     }
 
     private void disturb(TestNode node) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.access.User;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.client.AsyncClient;
@@ -154,7 +153,7 @@ class UsersTest {
     }
 
     @Test
-    void aRevocationThatMostNodesLackDoesNotReportSuccess() {
+    void aRevocationThatMostNodesLackFailsAndBindsThemWithinAnHour() {
         List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
         List<TestNode> few = others(holders).subList(0, 2);
         cut(few, others(few));
@@ -163,9 +162,16 @@ class UsersTest {
         assertThatThrownBy(() -> ask(few.getFirst(), new RevokeUser("ann")))
                 .hasMessageContaining("may serve the old rights");
 
-        cluster.runFor(UserCalls.RIGHTS_LEASE);
-        Throwable refusal = catchThrowable(() -> readAsAnn(holders.getFirst()));
-        KnownIssue.expectedToFail("not to be null", () -> assertThat(refusal).isNotNull());
+        // Each restarted node takes over what is left of the hour, and no more.
+        for (TestNode node : others(few)) {
+            cluster.runFor(Duration.ofMinutes(19));
+            node.kill();
+            node.start();
+        }
+        cluster.runFor(Duration.ofMinutes(2));
+        readAsAnn(holders.getFirst());
+        cluster.runFor(Duration.ofMinutes(1));
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
     }
 
     @Test
@@ -199,11 +205,30 @@ class UsersTest {
         cluster.runFor(UserCalls.RIGHTS_LEASE);
 
         boolean served = catchThrowable(() -> readAsAnn(holders.getFirst())) == null;
-        KnownIssue.expectedToFail(
-                "served after a revocation",
-                () -> assertThat(served && !revocation.isCompletedExceptionally())
-                        .as("served after a revocation that succeeded")
-                        .isFalse());
+        assertThat(served && !revocation.isCompletedExceptionally())
+                .as("served after a revocation that succeeded")
+                .isFalse();
+
+        cluster.simulator.network().heal();
+        cluster.runFor(Duration.ofSeconds(10));
+        cutOff.forEach(TestNode::kill);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(ask(few.getFirst(), new RevokeUser("ann")).unconfirmedNodes())
+                .hasSize(3);
+    }
+
+    @Test
+    void removedNodesDoNotHoldUpARevocationThoughTheyWereHalfOfTheWitnesses() {
+        cluster = TestCluster.of(6);
+        cluster.call(SET_ANN);
+        List<Integer> leaving = List.of(4, 5, 6);
+        leaving.forEach(node -> cluster.call(new Admin.DrainNode(node, false)));
+        cluster.runFor(Duration.ofSeconds(60));
+        leaving.forEach(node -> cluster.withId(node).kill());
+        cluster.runFor(Duration.ofSeconds(10));
+        leaving.forEach(node -> cluster.call(new Admin.RemoveNode(node)));
+
+        assertThat(cluster.call(new RevokeUser("ann")).unconfirmedNodes()).isEmpty();
     }
 
     /** Returns the two nodes outside the metadata group, which are a majority of the range's replicas. */

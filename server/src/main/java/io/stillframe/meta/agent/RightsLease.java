@@ -1,6 +1,5 @@
 package io.stillframe.meta.agent;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.Settings;
@@ -17,8 +16,8 @@ import java.util.function.Consumer;
 
 /**
  * Bounds how long a node can serve rights that have been withdrawn. An answer of the metadata leader renews the lease.
- * So do the answers of half of all nodes, since a change of rights succeeds only once more than half have saved it. See
- * {@code journal/rights-as-a-lease.md}.
+ * So do the answers of half of the {@linkplain Settings#witnesses witnesses}, for a while, since a change of rights
+ * succeeds only once more than half have saved it. See {@code journal/rights-as-a-lease.md}.
  */
 final class RightsLease {
     private static final long LEASE_NANOS = UserCalls.RIGHTS_LEASE.toNanos();
@@ -35,12 +34,16 @@ final class RightsLease {
     private volatile long endNanos;
     private long nextRoundNanos;
 
+    /** Peers renew the lease no further than this. */
+    private long trustedUntilNanos;
+
     RightsLease(Cluster cluster, Roster roster, AgentConfig.Host host, Consumer<Settings> onNewer) {
         this.cluster = cluster;
         this.roster = roster;
         this.host = host;
         this.onNewer = onNewer;
         endNanos = host.steadyNanos();
+        trustedUntilNanos = endNanos;
         nextRoundNanos = endNanos + ROUND_NANOS;
     }
 
@@ -49,19 +52,17 @@ final class RightsLease {
         return endNanos - host.steadyNanos() > 0;
     }
 
-    /** Call it once all that had changed by that time is in force on this node. */
+    /** Call it once the leader's answer to a question of that time is in force on this node. */
     void renewFrom(long askedNanos) {
-        if (askedNanos + LEASE_NANOS - endNanos > 0) {
-            endNanos = askedNanos + LEASE_NANOS;
-        }
+        trustUntil(askedNanos + UserCalls.RIGHTS_WITHOUT_LEADER.toNanos());
+        extendFrom(askedNanos);
     }
 
     void tick() {
         long nowNanos = host.steadyNanos();
         if (endNanos - nowNanos < LOW_NANOS
                 && nowNanos - nextRoundNanos >= 0
-                && !roster.settings().users().isEmpty()
-                && roster.hasReached(Release.V0_7_1)) {
+                && !witnesses().isEmpty()) {
             nextRoundNanos = nowNanos + ROUND_NANOS;
             askAll(nowNanos);
         }
@@ -71,24 +72,46 @@ final class RightsLease {
         Settings own = roster.settings();
         return host.hasOldDisk()
                 ? Futures.failed(ErrorCode.UNAVAILABLE, "this node has an old disk")
-                : CompletableFuture.completedFuture(
-                        new Internal.NewerSettings(own.version() > call.version() ? own : null));
+                : CompletableFuture.completedFuture(new Internal.NewerSettings(
+                        own.version() > call.version() ? own : null, trustedUntilNanos - host.steadyNanos()));
     }
 
     private void askAll(long askedNanos) {
-        List<Integer> nodes = roster.nodes();
         Set<Integer> answered = new HashSet<>();
         var question = new Internal.CompareSettings(roster.settings().version());
-        for (int node : nodes) {
+        for (int node : witnesses()) {
             cluster.call(node, question, PEER_TIMEOUT).thenAccept(newer -> {
                 if (newer.settings() != null) {
                     onNewer.accept(newer.settings());
                 }
+                trustUntil(askedNanos + newer.trustedNanos());
                 answered.add(node);
-                if (2 * answered.size() >= nodes.size()) {
-                    renewFrom(askedNanos);
+
+                // The newer settings may name other witnesses.
+                List<Integer> witnesses = witnesses();
+                if (!witnesses.isEmpty()
+                        && 2 * witnesses.stream().filter(answered::contains).count() >= witnesses.size()) {
+                    extendFrom(askedNanos);
                 }
             });
+        }
+    }
+
+    private List<Integer> witnesses() {
+        List<List<Integer>> sets = roster.settings().witnesses();
+        return sets.isEmpty() ? List.of() : sets.getLast();
+    }
+
+    private void trustUntil(long nanos) {
+        if (nanos - trustedUntilNanos > 0) {
+            trustedUntilNanos = nanos;
+        }
+    }
+
+    private void extendFrom(long askedNanos) {
+        long nanos = askedNanos + Math.min(LEASE_NANOS, trustedUntilNanos - askedNanos);
+        if (nanos - endNanos > 0) {
+            endNanos = nanos;
         }
     }
 }

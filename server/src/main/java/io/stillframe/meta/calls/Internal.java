@@ -84,7 +84,8 @@ public final class Internal {
     /** Asks a peer for its settings, if they are newer than this version. Since 0.7.1. */
     public record CompareSettings(long version) implements Call<NewerSettings> {}
 
-    public record NewerSettings(@Nullable Settings settings) {}
+    /** The peer's settings may be served for {@code trustedNanos} more without word of a metadata leader. */
+    public record NewerSettings(@Nullable Settings settings, long trustedNanos) {}
 
     /** Gives the address of a member that may have joined while the receiver was away. */
     public record Introduce(Member member) implements Call<Call.Ok> {}
