@@ -16,6 +16,17 @@ The verdicts below are reasoned, but for those that were built.
 
 The command sends the time of its start, and not of each step. Otherwise a clock that is a second fast would never be caught up with.
 
+### Without any clock
+
+All witnesses can be wrong alike. A survivor that ran on is no proof either: lost nodes that held most of a timeline can have jumped ahead behind a partition.
+So the refusals now only keep timestamps from coming twice, and each of the three readers of a window has its own means.
+
+| Reader | Means | Not chosen |
+|---|---|---|
+| The report | It has an end only if one metadata leader had cluster time from before the ban until the range opened, and the lost nodes could start no timeline | The holdover as a bound after reboots. It holds only for a minority, whose size is forgotten with its timeline |
+| A feed | Its cursor has, for each key, the end of the last repair that it had met when it read that key | One number for the cursor. A pass meets a repair halfway, and its earlier keys may be from the lost nodes |
+| A collection | The first job after the repair notes its newest backup. All up to that are from before | A mark in manifests, which the log's summaries would need too |
+
 ## Orders
 
 | Option | Verdict |

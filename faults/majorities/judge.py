@@ -14,12 +14,17 @@ def decoded(key: str) -> str:
     return base64.b64decode(key).decode("latin-1")
 
 
+def _window_end(span: dict[str, Any]) -> int:
+    """The clocks are right here, so a window without an end excuses no write from after the repair."""
+    return min(int(span["lost_until"]), int(span.get("opened_at", span["lost_until"])))
+
+
 class Judge:
     def __init__(self, reports: list[dict[str, Any]]) -> None:
         self.violations: list[str] = []
         self.lost = 0
         self._spans = [(decoded(span["start"]), decoded(span["end"]), int(span["exact_through"]),
-                        int(span["lost_until"])) for report in reports for span in report["spans"]]
+                        _window_end(span)) for report in reports for span in report["spans"]]
         self._named = {decoded(key) for report in reports for cut in report["transactions"] for key in cut["keys"]}
         self._named_times = {int(cut["timestamp"]) for report in reports for cut in report["transactions"]}
 

@@ -163,7 +163,8 @@ final class RepairCommand extends ClusterAction {
                     report);
         }
         List<String> lines = new ArrayList<>(List.of(
-                "Repaired " + report.spans().size() + " spans. Their writes between the two times may be lost.",
+                "Repaired " + report.spans().size()
+                        + " spans. Their writes after EXACT THROUGH, up to LOST UNTIL, may be lost.",
                 table(report.spans())));
         List<CutTransaction> cut = report.transactions();
         if (!cut.isEmpty()) {
@@ -199,7 +200,7 @@ final class RepairCommand extends ClusterAction {
     }
 
     private static String table(List<RepairedSpan> spans) {
-        Table table = new Table("START", "END", "SOURCE", "NODE", "EXACT THROUGH", "LOST UNTIL");
+        Table table = new Table("START", "END", "SOURCE", "NODE", "EXACT THROUGH", "LOST UNTIL", "OPENED AT");
         for (RepairedSpan span : spans) {
             table.row(
                     bound(span.start(), "(first)"),
@@ -207,7 +208,8 @@ final class RepairCommand extends ClusterAction {
                     span.source(),
                     span.node(),
                     moment(span.exactThrough()),
-                    moment(span.lostUntil()));
+                    span.lostUntil() == RepairedSpan.UNKNOWN ? "unknown" : moment(span.lostUntil()),
+                    moment(span.openedAt()));
         }
         return table.toString();
     }

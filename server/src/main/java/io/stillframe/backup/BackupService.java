@@ -129,7 +129,7 @@ public final class BackupService implements AutoCloseable {
         cluster.whenLeading(leader -> {
             Term term = new Term(
                     cluster, leader, coordinating, sender, ranges::now, ranges::isClockSet, environment.newRandom());
-            RepairDesk.lead(term, Scheduler.start(term));
+            RepairDesk.lead(term, Scheduler.start(term), ranges.timelines().clock());
         });
     }
 

@@ -308,7 +308,7 @@ class CompletedRestoreInRepairTest {
         RepairedSpan span = report.spans().getFirst();
         assertThat(rows)
                 .isNotEmpty()
-                .allMatch(row -> span.exactThrough() < row.timestamp() && row.timestamp() <= span.lostUntil());
+                .allMatch(row -> span.exactThrough() < row.timestamp() && row.timestamp() <= span.openedAt());
         assertThat(report.notes()).anyMatch(note -> note.contains("import") && note.contains("not listed"));
     }
 

@@ -3,7 +3,9 @@ package io.stillframe.backup;
 import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -15,6 +17,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
+import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +62,45 @@ class FeedInRepairTest {
         long afterwards = now();
         cluster.write(List.of(key(1)), 10);
         assertThat(changesSince(afterwards)).extracting(Version::key).containsExactly(key(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 90})
+    void soIsOneThatTheLostNodesTookBeyondTheTimeOfTheRepair(int secondsLater) {
+        ChangePage given = pageBeyondARepair();
+        pass(secondsLater);
+
+        assertRefused(() -> pageAfter(given));
+    }
+
+    @Test
+    void soIsOneThatIsResumedFromSuchATimestamp() {
+        ChangePage given = pageBeyondARepair();
+        pass(90);
+
+        Throwable refusal = catchThrowable(() -> changesSince(given.resolved()));
+
+        KnownIssue.expectedToFail(
+                "the refusal", () -> assertThat(refusal).as("the refusal").isNotNull());
+    }
+
+    private ChangePage pageBeyondARepair() {
+        form(3);
+        pass(3);
+        SimMachine survivor = node(3).process().machine();
+        node(3).cutPower();
+        survivor.setWallError(Duration.ofSeconds(-60));
+        pass(120);
+        long start = now();
+        cluster.write(List.of(key(0)), 10);
+        ChangePage given = firstPage(start, 100);
+        assertThat(given.versions()).hasSize(1);
+        node(1).cutPower();
+        node(2).cutPower();
+        node(3).start();
+
+        assertThat(repair(null, 1, 2).openedAt()).isLessThan(start);
+        return given;
     }
 
     @Test

@@ -396,7 +396,7 @@ class RepairTest {
         assertThatThrownBy(() -> repair(request)).hasMessageContainingAll("the wall clock of node 3", witness);
         machine(3).setWallError(Duration.ZERO);
 
-        assertThat(spanOfFirstKey(repair(request)).lostUntil()).isGreaterThan(stamp);
+        assertThat(spanOfFirstKey(repair(request)).openedAt()).isGreaterThan(stamp);
     }
 
     @Test
@@ -408,7 +408,7 @@ class RepairTest {
 
         assertThat(repair(usual().withStoppedBy(stoppedBy)).spans())
                 .isNotEmpty()
-                .allMatch(span -> span.lostUntil() > stoppedBy);
+                .allMatch(span -> span.openedAt() > stoppedBy);
     }
 
     @Test
@@ -422,7 +422,7 @@ class RepairTest {
         node(3).process().kill();
         node(3).start();
 
-        assertThat(spanOfFirstKey(repair(usual())).lostUntil()).isGreaterThan(stamp);
+        assertThat(spanOfFirstKey(repair(usual())).openedAt()).isGreaterThan(stamp);
     }
 
     @Test
@@ -433,10 +433,49 @@ class RepairTest {
         RepairReport report = repair(usual().withStoppedBy(node(3).process().wallNanos()));
 
         assertThat(report.notes()).anyMatch(note -> note.contains("the end of the windows is unknown"));
-        long lostUntil = spanOfFirstKey(report).lostUntil();
-        KnownIssue.expectedToFail(
-                "the end of the window",
-                () -> assertThat(lostUntil).as("the end of the window").isGreaterThanOrEqualTo(stamp));
+        assertThat(stamp)
+                .isBetween(
+                        spanOfFirstKey(report).openedAt(),
+                        spanOfFirstKey(report).lostUntil());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWindowHasAnEndOnlyIfTheSurvivorsKeptClusterTime(boolean rebooted) {
+        form(7);
+        List<TestNode> survivors = Stream.of(1, 2, 3, 4).map(this::node).toList();
+        if (rebooted) {
+            survivors.forEach(node -> machine(node.id()).setWallError(Duration.ofSeconds(-120)));
+            survivors.forEach(TestNode::cutPower);
+            pass(120);
+        }
+        destroy(5, 6, 7);
+        if (rebooted) {
+            survivors.forEach(TestNode::start);
+        }
+
+        RepairedSpan span = spanOfFirstKey(repair(new RepairRanges(lost, null, null, true, true, true, false)));
+
+        assertThat(span.lostUntil()).isEqualTo(rebooted ? RepairedSpan.UNKNOWN : span.openedAt());
+    }
+
+    @Test
+    void noChainLeadsOnFromABackupThatTheLostNodesTookAheadOfTheRepairsTime() {
+        form(3);
+        cluster.completed(cluster.startFull());
+        long stamp = loseAWriteUnseenByASlowClock(60, () -> {
+            cluster.write(List.of(key(1)), 44);
+            cluster.completed(cluster.startIncremental());
+        });
+        assertThat(spanOfFirstKey(repair(usual())).openedAt()).isLessThan(stamp);
+        assertThatThrownBy(() -> cluster.completed(cluster.startFull()))
+                .hasMessageContaining("ahead of the cluster's time");
+        pass(60);
+
+        assertThatThrownBy(() -> cluster.completed(cluster.startIncremental())).hasMessageContaining("Take a full");
+        schedule();
+        assertThat(saved()).isEqualTo(cluster.contents());
+        cluster.completed(cluster.startIncremental());
     }
 
     private long loseAWriteUnseenByASlowClock(int slowSeconds, Runnable beforeTheWrite) {

@@ -26,6 +26,12 @@ class RepairSimulationTest {
                 .contains("refusals: wrong clocks", "writes lost inside the window");
     }
 
+    @Test
+    void norDoClocksThatAreAllSlowAlike() {
+        assertThat(Scenario.UNTIMED.eventsOfFirst(4))
+                .contains("repairs behind the lost nodes' time", "writes lost inside the window");
+    }
+
     /** {@code FurtherLossInRepairTest} sets this seed's race up on purpose. */
     @Test
     void aRepairEndsAfterAFurtherLoss() {

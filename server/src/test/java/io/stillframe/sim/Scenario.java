@@ -15,6 +15,7 @@ import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.Extra;
 import io.stillframe.sim.cluster.RecoveryScenario;
 import io.stillframe.sim.cluster.RepairScenario;
+import io.stillframe.sim.cluster.RepairScenario.SlowClocks;
 import io.stillframe.sim.cluster.ReplayScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
@@ -56,6 +57,8 @@ public enum Scenario {
     REPAIR,
     /** The same, but the survivors lose power well before the loss, and boot with slow wall clocks. */
     MISTIMED,
+    /** The same, but every clock that is left has missed the outage. */
+    UNTIMED,
     /** Whole nodes that move to new addresses, one by one and all at once, and then a copy of one beside its original. */
     ADDRESSES,
     /** Whole nodes on machines that withhold the processor. */
@@ -116,8 +119,9 @@ public enum Scenario {
             case OUTAGE -> new OutageScenario(simulator).run();
             case TIME -> new TimeScenario(simulator).run();
             case REPLAY -> new ReplayScenario(simulator).run();
-            case REPAIR -> new RepairScenario(simulator, false).run();
-            case MISTIMED -> new RepairScenario(simulator, true).run();
+            case REPAIR -> new RepairScenario(simulator, SlowClocks.NONE).run();
+            case MISTIMED -> new RepairScenario(simulator, SlowClocks.SOME_SURVIVORS).run();
+            case UNTIMED -> new RepairScenario(simulator, SlowClocks.ALL_ALIKE).run();
             case COMMANDS -> new CommandScenario(simulator).run();
             case RIGHTS -> new RightsScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();

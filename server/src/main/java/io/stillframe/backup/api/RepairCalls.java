@@ -98,9 +98,11 @@ public final class RepairCalls {
             @Nullable String waitingFor) {}
 
     /**
-     * Writes of these keys may be lost if they are stamped above {@code exactThrough}, and not above {@code lostUntil}.
+     * Writes of these keys from before the repair may be lost if they are stamped above {@code exactThrough}, and not above
+     * {@code lostUntil}.
      *
-     * @param lostUntil 0 until it has been repaired
+     * @param lostUntil 0 until it has been repaired; then {@code openedAt} or {@link #UNKNOWN}
+     * @param openedAt every write since the repair is stamped above this; 0 until then, and from version 0.7.0
      * @param historyFrom the keys cannot be read as of an earlier time; 0 if that has not changed
      * @param node the one that builds it
      */
@@ -109,9 +111,13 @@ public final class RepairCalls {
             Key end,
             @JsonFormat(shape = JsonFormat.Shape.STRING) long exactThrough,
             @JsonFormat(shape = JsonFormat.Shape.STRING) long lostUntil,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) long openedAt,
             @JsonFormat(shape = JsonFormat.Shape.STRING) long historyFrom,
             Source source,
             int node) {
+
+        /** No survivor can tell how far the lost nodes' time had come. */
+        public static final long UNKNOWN = Long.MAX_VALUE;
 
         public Span span() {
             return new Span(start, end);

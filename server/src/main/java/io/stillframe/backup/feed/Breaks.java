@@ -29,13 +29,37 @@ final class Breaks {
         boolean passesThrough = stretch.begun() && period.since() > 0 && isOver;
         boolean isInside = period.breaks(keys, from, from) && !passesThrough;
         return switch (period.cause()) {
-            case LOSS -> isInside || period.breaks(keys, from, stretch.startedAt());
+            case LOSS ->
+                isInside || period.breaks(keys, from, stretch.startedAt()) || wasPassedUnaware(period, stretch);
             case BIRTH -> isInside && isOver;
             // An older feed gets inside only while its range is quiet, and so has missed no row.
             case LOAD -> isInside && isOver && period.since() <= stretch.startedAt();
             case UNKNOWN_LOAD -> period.breaks(keys, from, to);
             case UNDONE_LOAD -> false;
         };
+    }
+
+    /** The lost nodes' time may have been ahead of the repair's, so a feed that is beyond the period can have lost writes. */
+    private static boolean wasPassedUnaware(ClosedPeriod loss, Stretch stretch) {
+        return endsWithRepair(loss)
+                && stretch.unknownRepairsFrom() > 0
+                && stretch.unknownRepairsFrom() <= loss.until()
+                && loss.breaks(stretch.span(), 0, stretch.from());
+    }
+
+    /** See {@link Stretch}. */
+    static long unknownRepairsFrom(List<ClosedPeriod> periods) {
+        return 1
+                + periods.stream()
+                        .filter(Breaks::endsWithRepair)
+                        .mapToLong(ClosedPeriod::until)
+                        .max()
+                        .orElse(0);
+    }
+
+    /** A loss from time 0 may be only of old history, which ends long before its repair. */
+    private static boolean endsWithRepair(ClosedPeriod period) {
+        return period.cause() == ClosedPeriod.Cause.LOSS && period.since() > 0;
     }
 
     private static StillframeException refusal(ClosedPeriod period, Stretch stretch) {

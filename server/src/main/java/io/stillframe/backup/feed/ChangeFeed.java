@@ -162,6 +162,11 @@ public final class ChangeFeed {
                         "%s is in the future: the cluster's time is %s"
                                 .formatted(Timestamps.format(call.from()), Timestamps.format(now)));
             }
+            if (cursor.to() - now > Limits.CLOCK_ALLOWANCE_NANOS && cluster.hasReached(Release.V0_7_1)) {
+                throw new StillframeException(ErrorCode.TOOOLD, """
+                        the feed is at %d, which is ahead of the cluster's time: `range repair` has given up the nodes \
+                        that served it. Scan the keys and start a feed from the scan's time""".formatted(cursor.to()));
+            }
             if (!call.patient() || now - cursor.to() >= PASS_PERIOD.toNanos()) {
                 cursor.beginPass(now);
             }

@@ -111,7 +111,7 @@ final class ChangeReader {
         }
         Map.Entry<Key, Span> around = quiet.floorEntry(span.start());
         if (around != null && around.getValue().contains(span)) {
-            return completedFuture(new Known(new Finding.Changes(List.of(), unread.rest())));
+            return completedFuture(new Known(unread.found(List.of(), unread.rest())));
         }
         return Futures.on(loop, data.awaitSealed(span.start(), to)).thenApply(_ -> {
             SealedData.Closures closures = data.closuresAt(span.start());

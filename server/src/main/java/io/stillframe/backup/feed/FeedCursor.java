@@ -20,13 +20,16 @@ import org.jspecify.annotations.Nullable;
 final class FeedCursor {
     private static final int FORMAT = 2;
 
-    /** That of version 0.7.0, which has neither {@link #startedAt} nor {@link #resolved}. */
+    /** That of version 0.7.0, which lacks {@link #startedAt}, {@link #resolved} and {@link #repairs}. */
     private static final int FIRST_FORMAT = 1;
 
     private static final int FIRST_REACH = 64;
     private static final long NOT_STARTED = Long.MAX_VALUE;
 
     final Frontier frontier;
+
+    /** For each key, its {@link Stretch#unknownRepairsFrom}. */
+    private final Frontier repairs;
 
     /** The time of the present pass, or between passes of the last. */
     private long to;
@@ -47,11 +50,12 @@ final class FeedCursor {
     int reach = FIRST_REACH;
 
     FeedCursor(Span span, long from) {
-        this(new Frontier(span, from), from);
+        this(new Frontier(span, from), new Frontier(span, 0), from);
         startedAt = NOT_STARTED;
     }
 
-    private FeedCursor(Frontier frontier, long to) {
+    private FeedCursor(Frontier frontier, Frontier repairs, long to) {
+        this.repairs = repairs;
         this.frontier = frontier;
         this.to = to;
         resolved = frontier.lowest();
@@ -75,7 +79,9 @@ final class FeedCursor {
         boolean begun = position != null && in.readBoolean();
         long startedAt = format == FORMAT ? in.readLong() : 0;
         long resolved = format == FORMAT ? in.readLong() : to;
-        FeedCursor cursor = new FeedCursor(Frontier.read(in, span), to);
+        Frontier repairs =
+                format == FORMAT ? Frontier.read(new ByteReader(in.readBytes()), span) : new Frontier(span, 0);
+        FeedCursor cursor = new FeedCursor(Frontier.read(in, span), repairs, to);
         if ((position != null && !span.contains(position)) || cursor.frontier.highest() > to) {
             throw damaged();
         }
@@ -100,7 +106,9 @@ final class FeedCursor {
             out.writeBytes(position.bytes()).writeBoolean(begun);
         }
         if (upgraded) {
-            out.writeLong(startedAt).writeLong(resolved());
+            ByteWriter ofRepairs = new ByteWriter(16);
+            repairs.write(ofRepairs);
+            out.writeLong(startedAt).writeLong(resolved()).writeBytes(ofRepairs.toBytes());
         }
         frontier.write(out);
         byte[] contents = out.toBytes();
@@ -124,10 +132,15 @@ final class FeedCursor {
         return frontier.lowest() == to ? to : resolved;
     }
 
-    /** The keys must have one time in the frontier. */
+    /** The keys from this one on of which the consumer knows as much. */
+    Span keysLike(Key key) {
+        return frontier.stretchFrom(key).intersect(repairs.stretchFrom(key));
+    }
+
+    /** The keys must be {@linkplain #keysLike alike}. */
     Stretch stretchOf(Span keys) {
         boolean halfRead = begun && position != null && keys.equals(new Span(position, position.next()));
-        return new Stretch(keys, frontier.timeAt(keys.start()), halfRead, startedAt);
+        return new Stretch(keys, frontier.timeAt(keys.start()), halfRead, startedAt, repairs.timeAt(keys.start()));
     }
 
     /** Does nothing unless time has moved on since the last pass. */
@@ -142,17 +155,25 @@ final class FeedCursor {
     }
 
     /** Moves past keys whose versions have been given: all of them, or those before {@code resume}. */
-    void advance(Span keys, @Nullable Cursor resume) {
+    void advance(Span keys, @Nullable Cursor resume, long unknownRepairsFrom) {
         if (resume == null || !keys.endsAfter(resume.key())) {
-            frontier.raise(keys, to);
+            raise(keys, to, unknownRepairsFrom);
             movePast(keys);
             return;
         }
         Key key = resume.key();
         begun = (begun && key.equals(position)) || resume.afterTimestamp() > frontier.timeAt(key);
-        frontier.raise(keys.withEnd(key), to);
-        frontier.raise(new Span(key, key.next()), Math.min(resume.afterTimestamp(), to));
+        raise(keys.withEnd(key), to, unknownRepairsFrom);
+        raise(new Span(key, key.next()), Math.min(resume.afterTimestamp(), to), unknownRepairsFrom);
         position = key;
+    }
+
+    /** Once one range of a repair has been read, its lost nodes answer for no other. That keeps the cursor short. */
+    private void raise(Span keys, long time, long unknownRepairsFrom) {
+        if (time > frontier.timeAt(keys.start())) {
+            frontier.raise(keys, time);
+            repairs.raise(keys, Math.max(unknownRepairsFrom, repairs.highest()));
+        }
     }
 
     /** Keys that are closed are left behind, so the limit on unfinished jobs bounds the cursor's size. */

@@ -74,7 +74,7 @@ final class Gathering {
                 return null;
             }
             while (route.range().span().contains(next)) {
-                Span keys = frontier.stretchFrom(next).intersect(route.range().span());
+                Span keys = page.cursor.keysLike(next).intersect(route.range().span());
                 add(node, page.cursor.stretchOf(keys));
                 if (!keys.endsBefore(frontier.span())) {
                     return null;

@@ -95,13 +95,13 @@ final class PageDraft {
                 cursor.movePast(closed);
                 yield !closed.endsBefore(keys);
             }
-            case Finding.Changes(List<Version> found, Cursor resume) -> {
+            case Finding.Changes(List<Version> found, Cursor resume, long unknownRepairsFrom) -> {
                 int taken = take(found);
                 if (taken == found.size()) {
-                    cursor.advance(keys, resume);
+                    cursor.advance(keys, resume, unknownRepairsFrom);
                 } else if (taken > 0) {
                     Version last = versions.getLast();
-                    cursor.advance(keys, new Cursor(last.key(), last.timestamp()));
+                    cursor.advance(keys, new Cursor(last.key(), last.timestamp()), unknownRepairsFrom);
                 }
                 yield taken == found.size() && resume == null;
             }

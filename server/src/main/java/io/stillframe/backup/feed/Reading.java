@@ -30,6 +30,10 @@ final class Reading {
         Cursor rest() {
             return open.endsBefore(stretch.span()) ? Cursor.at(open.end()) : null;
         }
+
+        Finding found(List<Version> versions, @Nullable Cursor resume) {
+            return new Finding.Changes(versions, resume, Breaks.unknownRepairsFrom(periods));
+        }
     }
 
     private final ReadStretches call;
@@ -135,7 +139,7 @@ final class Reading {
     }
 
     private void endStretch(@Nullable Cursor rest) {
-        findings.add(new Finding.Changes(versions, rest));
+        findings.add(((Unread) stretches.get(findings.size())).found(versions, rest));
         versions = new ArrayList<>();
         resume = null;
     }

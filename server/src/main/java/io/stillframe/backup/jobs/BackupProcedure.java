@@ -6,6 +6,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Section;
@@ -90,6 +91,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         // First, so that a wait of hours does not ask the destination and every node twice a second.
         times.requireNoRestoreAhead(job.order());
         run.waitFor("the destination");
+        if (times.windows.needsLookAt(location)) {
+            return lookAfterRepair(location).thenCompose(_ -> prepare(job, run));
+        }
         Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
@@ -117,6 +121,24 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                             return term.cluster().nowForBackup();
                         })
                         .thenApply(now -> job.with(plan(job, start, now)).in(Phase.WORKING)));
+    }
+
+    /** No backup has begun there since the repair, so all that it has are from before, whatever their times. */
+    private CompletableFuture<?> lookAfterRepair(Location location) {
+        String clusterId = term.cluster().clusterId();
+        long oldest = term.leader().gcThreshold();
+        return term.archives()
+                .call(location, archive -> {
+                    DestinationCheck.requireCollection(archive, location);
+                    return archive.coverage().recentContents(clusterId, oldest).backups().stream()
+                            .filter(backup -> backup.clusterId().equals(clusterId))
+                            .mapToLong(BackupSummary::asOf)
+                            .max()
+                            .orElse(0);
+                })
+                .thenCompose(newest -> times.windows
+                        .noteLook(location, newest, term.leader().changes())
+                        .commit());
     }
 
     /** An operator who waits for the answer is told of any node that is set up wrongly. */
@@ -232,6 +254,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     private BackupPlan plan(Job job, Start found, long now) {
         long start = found.after();
         long asOf = times.choose(job.order(), now);
+        times.windows.requireNewest(job.order().collection(), now);
         long oldest = times.firstUsable(term.leader().gcThreshold());
         if (job.order().withHistory()) {
             long wholeSince = Math.max(times.historyStart(), times.windows.wholeSince(asOf));

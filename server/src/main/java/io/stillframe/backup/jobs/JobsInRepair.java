@@ -177,13 +177,18 @@ public record JobsInRepair(Coordinator coordinator) {
             long until,
             long historyFrom,
             @Nullable List<String> crossedIn,
+            boolean backupsAreForgotten,
             Changes changes) {
         spoiltBy(exactThrough, historyFrom)
                 .forEach(job -> coordinator.giveUp(
                         job,
                         JobState.FAILED,
                         "`range repair` could not bring back the state that it was reading. Run it again"));
-        return windows().put(key, new LostWindows.Row(exactThrough, until, historyFrom, crossedIn), changes);
+        return windows()
+                .put(
+                        key,
+                        new LostWindows.Row(exactThrough, until, historyFrom, crossedIn, backupsAreForgotten),
+                        changes);
     }
 
     private Stream<Job> restoresOf(List<Span> spans) {

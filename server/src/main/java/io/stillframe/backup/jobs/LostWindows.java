@@ -40,12 +40,23 @@ public final class LostWindows {
      * @param historyFrom no job may read an earlier time
      * @param crossedIn the only collections whose chains may lead across it, or null for all. Another may have had a
      *     backup inside it, which a standby has applied, and which has been deleted since
+     * @param backupsAreForgotten whether those others may have backups of which no record is left. The lost nodes' time
+     *     may have been ahead, so these can even be as of a time after the period
      */
     record Row(
             long after,
             long until,
             long historyFrom,
-            @Nullable List<String> crossedIn) {}
+            @Nullable List<String> crossedIn,
+            boolean backupsAreForgotten) {
+
+        boolean endsChainsIn(Location collection) {
+            return crossedIn != null && !crossedIn.contains(collection.uri());
+        }
+    }
+
+    /** The time of a collection's newest backup, when it was first looked at after a period. */
+    record Look(long periodUntil, long newest) {}
 
     /** The part of a row of {@link #REBUILDS} that says which restores the repair found in the backups. */
     record Rebuilt(Noted supply) {}
@@ -94,11 +105,16 @@ public final class LostWindows {
     }
 
     private final MetaTable<Row> table;
+
+    /** By URI. */
+    private final MetaTable<Look> looks;
+
     private final SortedMap<Long, Map<Span, RunningRestore>> restoresByStart = new TreeMap<>();
     private boolean planning;
 
     LostWindows(MetaLeader leader) {
         table = leader.table("lost-windows.1", Row.class);
+        looks = leader.table("looks-after-repairs.1", Look.class);
         // Jobs resume before the repairs' own part of the leader starts.
         leader.table(REBUILDS, Rebuilt.class)
                 .rows()
@@ -118,13 +134,48 @@ public final class LostWindows {
 
     /** The first time from which a chain in the collection may lead on to the given one. */
     private long chainsFrom(Location collection, long asOf) {
+        if (needsLookAt(collection)) {
+            return OPEN;
+        }
         return table.rows().values().stream()
-                .filter(row -> row.until() < asOf
-                        && row.crossedIn() != null
-                        && !row.crossedIn().contains(collection.uri()))
-                .mapToLong(row -> row.until() + 1)
+                .filter(row -> row.until() < asOf && row.endsChainsIn(collection))
+                .mapToLong(row -> Math.max(row.until(), newestFromBeforeRepair(collection)) + 1)
                 .max()
                 .orElse(0);
+    }
+
+    /** Whether nobody knows yet which of the collection's backups are from before the last repair. */
+    boolean needsLookAt(Location collection) {
+        Look look = looks.get(collection.uri());
+        return forgottenUntil(collection) > (look == null ? 0 : look.periodUntil());
+    }
+
+    Changes noteLook(Location collection, long newest, Changes changes) {
+        return changes.put(looks, collection.uri(), new Look(forgottenUntil(collection), newest));
+    }
+
+    private long forgottenUntil(Location collection) {
+        return table.rows().values().stream()
+                .filter(row -> row.backupsAreForgotten() && row.until() != OPEN && row.endsChainsIn(collection))
+                .mapToLong(Row::until)
+                .max()
+                .orElse(0);
+    }
+
+    private long newestFromBeforeRepair(Location collection) {
+        Look look = looks.get(collection.uri());
+        return look == null ? 0 : look.newest();
+    }
+
+    /** A restore would take the older backup, with its lost writes, for the newer. */
+    void requireNewest(Location collection, long now) {
+        long newest = newestFromBeforeRepair(collection);
+        if (now <= newest) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "the collection has a backup from before `range repair` as of " + Timestamps.format(newest)
+                            + ", which is ahead of the cluster's time. Check the clocks, or use another collection");
+        }
     }
 
     /** Takes in the restores of the backups that a repair uses. No job may be left to tell later backups of them. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param traces of the transactions that reached into these ranges from healthy ones
  * @param restores those that the outcome cuts
  * @param unexamined the healthy keys of which the plan has no traces. Only its first row has them
+ * @param bounded whether the lost nodes are known to have acknowledged nothing above the opening time
  */
 record Rebuild(
         List<Integer> lost,
@@ -34,7 +35,8 @@ record Rebuild(
         Founded outcome,
         List<Trace> traces,
         List<CutRestore> restores,
-        List<Span> unexamined) {
+        List<Span> unexamined,
+        boolean bounded) {
 
     Rebuild {
         unexamined = Objects.requireNonNullElse(unexamined, List.of());
@@ -46,6 +48,10 @@ record Rebuild(
 
     boolean isFinished() {
         return outcome.openedAt() > 0;
+    }
+
+    boolean isOpenEnded() {
+        return isFinished() && !bounded;
     }
 
     List<Span> spans() {
@@ -63,12 +69,13 @@ record Rebuild(
         return Math.max(outcome.historyFrom(), supply.chainsEndAt());
     }
 
-    Rebuild with(Founded found) {
-        return new Rebuild(lost, node, ranges, survivor, supply, found, traces, restores, unexamined);
+    Rebuild with(Founded found, boolean isBounded) {
+        return new Rebuild(lost, node, ranges, survivor, supply, found, traces, restores, unexamined, isBounded);
     }
 
     Rebuild with(Supply other) {
-        return new Rebuild(lost, node, ranges, survivor, other.after(supply), outcome, traces, restores, unexamined);
+        return new Rebuild(
+                lost, node, ranges, survivor, other.after(supply), outcome, traces, restores, unexamined, bounded);
     }
 
     /** They are kept here, since a report outlasts the rows of jobs. */
@@ -82,7 +89,8 @@ record Rebuild(
                 outcome,
                 traces,
                 jobs.cutIn(spans(), outcome, supply.restores()),
-                unexamined);
+                unexamined,
+                bounded);
     }
 
     static List<CutRestore> restoresIn(List<Rebuild> rows, List<CutRestore> others) {
@@ -98,6 +106,7 @@ record Rebuild(
                         span.start(),
                         span.end(),
                         outcome.exactThrough(),
+                        isOpenEnded() ? RepairedSpan.UNKNOWN : outcome.openedAt(),
                         outcome.openedAt(),
                         outcome.historyFrom(),
                         Source.of(outcome.fromSurvivor(), outcome.fromBackup()),

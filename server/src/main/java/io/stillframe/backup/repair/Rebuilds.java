@@ -43,15 +43,19 @@ final class Rebuilds {
     private final Term term;
     private final SchedulesInRepair schedules;
     private final MetaTable<Rebuild> table;
+    private final Refoundings refoundings;
     private final long refoundedAt;
+    private final LostTime lostTime;
     private final Map<String, Integer> asked = new HashMap<>();
     private final SortedMap<String, Setback> setbacks = new TreeMap<>();
 
-    Rebuilds(Term term, SchedulesInRepair schedules, long refoundedAt) {
+    Rebuilds(Term term, SchedulesInRepair schedules, Refoundings refoundings, LostTime lostTime) {
         this.term = term;
         this.schedules = schedules;
         table = term.leader().table(LostWindows.REBUILDS, Rebuild.class);
-        this.refoundedAt = refoundedAt;
+        this.refoundings = refoundings;
+        this.refoundedAt = refoundings.latest();
+        this.lostTime = lostTime;
         term.leader().repeat(TICK, this::advance);
         term.leader().repeat(TICK, this::forgetOld);
         term.leader()
@@ -90,8 +94,8 @@ final class Rebuilds {
         for (Rebuild row : rows) {
             long until = row.isFinished() ? row.outcome().openedAt() : LostWindows.OPEN;
             long exactThrough = row.outcome().exactThrough();
-            boolean mayBeInBackups =
-                    refoundedAt > exactThrough || schedules.jobs().haveReadAfter(exactThrough);
+            boolean backupsAreForgotten = refoundedAt > exactThrough || refoundings.followedLossOf(row.lost());
+            boolean mayBeInBackups = backupsAreForgotten || schedules.jobs().haveReadAfter(exactThrough);
             schedules
                     .jobs()
                     .noteWindow(
@@ -100,6 +104,7 @@ final class Rebuilds {
                             until,
                             row.historyFrom(),
                             mayBeInBackups ? row.supply().read() : null,
+                            backupsAreForgotten,
                             changes.put(table, row.key(), row.namingRestores(schedules.jobs())));
             schedules.jobs().windows().noteRestores(row.supply().restores());
             setbacks.remove(row.key());
@@ -116,14 +121,16 @@ final class Rebuilds {
         for (Rebuild row : unfinished()) {
             if (banned.contains(row.node())) {
                 Founded planned = row.outcome();
-                save(List.of(row.with(new Founded(
-                        planned.historyFrom(),
-                        planned.exactThrough(),
-                        term.time(),
-                        planned.fromSurvivor(),
-                        planned.fromBackup(),
-                        List.of(),
-                        List.of()))));
+                save(List.of(row.with(
+                        new Founded(
+                                planned.historyFrom(),
+                                planned.exactThrough(),
+                                term.time(),
+                                planned.fromSurvivor(),
+                                planned.fromBackup(),
+                                List.of(),
+                                List.of()),
+                        false)));
             }
         }
     }
@@ -178,7 +185,7 @@ final class Rebuilds {
                     row.spans(),
                     row.node(),
                     Timestamps.format(founded.exactThrough()));
-            save(List.of(row.with(founded)));
+            save(List.of(row.with(founded, lostTime.isBoundedFor(row.lost()))));
         }
     }
 

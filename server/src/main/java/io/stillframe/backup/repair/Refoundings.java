@@ -120,9 +120,13 @@ final class Refoundings {
         Changes changes = term.leader()
                 .changes()
                 .put(table, Long.toString(at), new Row(at, row.lost(), row.forgotten(), false, row.knownThrough()));
-        schedules.jobs().noteWindow("refounded-" + at, at, at, at, null, changes);
+        schedules.jobs().noteWindow("refounded-" + at, at, at, at, null, false, changes);
         schedules.unchainBefore(at, changes);
         changes.commit();
+    }
+
+    boolean followedLossOf(List<Integer> lost) {
+        return rowsWith(lost).findAny().isPresent();
     }
 
     /** The time of the last one, or 0. The group may not know of every repair before that. */

@@ -98,8 +98,8 @@ public final class RepairDesk {
     }
 
     /** Plans and carries out repairs until the term ends. */
-    public static void lead(Term term, SchedulesInRepair schedules) {
-        term.leader().handle(RepairLeader.AdvanceRepair.class, new RepairLeader(term, schedules)::advance);
+    public static void lead(Term term, SchedulesInRepair schedules, ClusterClock clock) {
+        term.leader().handle(RepairLeader.AdvanceRepair.class, new RepairLeader(term, schedules, clock)::advance);
     }
 
     private CompletableFuture<RepairReport> advance(RepairRanges request) {

@@ -17,6 +17,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.RepairPort.Remnant;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,16 +42,18 @@ final class RepairLeader {
     private final Refoundings refoundings;
     private final Rebuilds rebuilds;
     private final Elections elections;
+    private final LostTime lostTime;
     private CompletableFuture<?> lastStep = CompletableFuture.allOf();
 
     /** The request whose sources the unfinished rows are known to have. */
     private @Nullable RepairRanges supplied;
 
-    RepairLeader(Term term, SchedulesInRepair schedules) {
+    RepairLeader(Term term, SchedulesInRepair schedules, ClusterClock clock) {
+        this.lostTime = new LostTime(clock);
         this.term = term;
         this.schedules = schedules;
         this.refoundings = new Refoundings(term, schedules);
-        this.rebuilds = new Rebuilds(term, schedules, refoundings.latest());
+        this.rebuilds = new Rebuilds(term, schedules, refoundings, lostTime);
         this.elections = new Elections(term.cluster().loop());
     }
 
@@ -77,6 +80,7 @@ final class RepairLeader {
                     .thenApply(_ -> report(request, rebuilds.waitingFor()));
         }
         return Diagnosis.take(term.cluster(), loss.survivors(), loss.lost()).thenCompose(diagnosis -> {
+            lostTime.observe(loss, diagnosis);
             List<Span> dead = diagnosis.dead();
             if (diagnosis.unserved().isEmpty()) {
                 return conclude(request, diagnosis);
@@ -301,16 +305,12 @@ final class RepairLeader {
                         span -> notes.add(
                                 "The keys " + span
                                         + " had no leader when the repair began. Their unfinished transactions may be cut in half, and are not listed."));
-        List<String> ofRefounding = refoundings.notes(lost);
-        boolean unsettled = term.leader().unsettledPeriods().stream()
-                .anyMatch(period -> rows.stream()
-                        .anyMatch(row -> period.contains(row.outcome().openedAt())));
-        if (unsettled || (!rows.isEmpty() && !ofRefounding.isEmpty())) {
+        if (rows.stream().anyMatch(Rebuild::isOpenEnded)) {
             notes.add(
-                    "If the survivors had rebooted, and their clocks and this command's were all slow, the end of the windows is unknown."
-                            + " Then count all writes up to the repair as inside, scan again for every feed, and take a full in each collection.");
+                    "The lost nodes may have kept a time of their own, so the end of the windows is unknown."
+                            + " Count every later write from before the repair as inside. Resume feeds by cursor, or scan again.");
         }
-        notes.addAll(ofRefounding);
+        notes.addAll(refoundings.notes(lost));
         return notes;
     }
 }

@@ -136,7 +136,8 @@ final class RepairPlanner {
                     expected,
                     tracesInto(lot.spans()),
                     List.of(),
-                    rows.isEmpty() ? diagnosis.unexamined() : List.of()));
+                    rows.isEmpty() ? diagnosis.unexamined() : List.of(),
+                    false));
         }
         return rows;
     }

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * The clocks of the remaining nodes. A window ends at cluster time, which must be beyond all that the lost nodes stamped.
- * After a reboot only wall clocks vouch for that, so nothing may contradict them. See {@code journal/doubt-after-a-repair.md}.
+ * The clocks of the remaining nodes. New ranges should not repeat the timestamps that the lost nodes gave out. After a
+ * reboot only wall clocks can see to that, so nothing may contradict them. See {@code journal/doubt-after-a-repair.md}.
  */
 record Witnesses(List<Integer> nodes, List<Clocks> clocks) {
 

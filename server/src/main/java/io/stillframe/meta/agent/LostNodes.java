@@ -186,7 +186,10 @@ public final class LostNodes {
         Map<Integer, Member> members = new TreeMap<>();
         Stream.concat(roster.view().members().stream(), answers.stream().flatMap(answer -> answer.news().stream()))
                 .forEach(member -> members.merge(
-                        member.id(), member, BinaryOperator.maxBy(Comparator.comparingLong(Member::version))));
+                        member.id(),
+                        member,
+                        BinaryOperator.maxBy(
+                                Comparator.comparingLong(Member::version).thenComparing(Member::state))));
         Settings settings = answers.stream()
                 .map(Testimony::settings)
                 .max(Comparator.comparingLong(Settings::version))

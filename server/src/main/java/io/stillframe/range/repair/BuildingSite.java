@@ -233,7 +233,8 @@ final class BuildingSite implements RepairPort.Site {
                     ErrorCode.UNAVAILABLE, "node " + shop.node().id() + " does not know cluster time yet");
         }
         long logged = survivor == null ? 0 : survivor.replica().log.lastTimestamp();
-        long openedAt = Math.max(shop.clock().stamp(), Math.max(logged, saved.through()));
+        // The period of loss lies between the two, and feeds are told of it only if it is not empty.
+        long openedAt = Math.max(shop.clock().stamp(), Math.max(logged, saved.through()) + 2);
         long historyFrom = survivor == null && saved.through() == 0 ? openedAt : saved.historyFrom();
         List<Closed> closed = new ArrayList<>(saved.closed());
         if (historyFrom > 0 && !past.gated()) {

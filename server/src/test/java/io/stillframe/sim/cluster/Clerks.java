@@ -119,8 +119,8 @@ final class Clerks {
                 });
     }
 
-    /** Whatever is missing, or is there only in part, the report must own up to. */
-    void judge(List<Version> state, RepairReport report) {
+    /** Whatever is missing, or is there only in part, the report must own up to. A window without an end covers nothing above both its opening and {@code lostReached}. */
+    void judge(List<Version> state, RepairReport report, long lostReached) {
         Map<Key, Version> byKey = state.stream().collect(Collectors.toMap(Version::key, version -> version));
         for (Posting posting : postings) {
             List<Long> stamps = posting.keys.stream()
@@ -135,10 +135,10 @@ final class Clerks {
                 if (due > 0 && (!byKey.containsKey(key) || byKey.get(key).timestamp() != due)) {
                     boolean named = isNamed(posting, report);
                     simulator.count(
-                            isInWindow(key, due, report)
+                            isInWindow(key, due, report, lostReached)
                                     ? "writes lost inside the window"
                                     : "writes lost with a named transaction");
-                    assertThat(named || isInWindow(key, due, report))
+                    assertThat(named || isInWindow(key, due, report, lostReached))
                             .as(
                                     "whether the report covers %s of %s at %d, found at %s: %s",
                                     key, posting.keys, due, stamps, report)
@@ -163,8 +163,9 @@ final class Clerks {
                 .anyMatch(cut -> cut.keys().getFirst().equals(posting.keys.getFirst()));
     }
 
-    private static boolean isInWindow(Key key, long timestamp, RepairReport report) {
+    private static boolean isInWindow(Key key, long timestamp, RepairReport report, long lostReached) {
         return report.spans().stream()
+                .filter(span -> timestamp <= Math.max(span.openedAt(), lostReached))
                 .anyMatch(span ->
                         span.span().contains(key) && span.exactThrough() < timestamp && timestamp <= span.lostUntil());
     }

@@ -39,7 +39,15 @@ public final class RepairScenario {
     private static final String NEVER = "0 0 29 2 *";
     private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(3);
 
+    /** Whose wall clocks are slow after the loss. */
+    public enum SlowClocks {
+        NONE,
+        SOME_SURVIVORS,
+        ALL_ALIKE
+    }
+
     private final Simulator simulator;
+    private final SlowClocks slowClocks;
     private final boolean mistimed;
     private final World world;
     private final List<Host> hosts;
@@ -55,8 +63,12 @@ public final class RepairScenario {
     private boolean reshaping = true;
     private boolean hasSlowClocks;
 
-    public RepairScenario(Simulator simulator, boolean mistimed) {
-        this.mistimed = mistimed;
+    /** The true time of the loss, if no clock that is left shows it. */
+    private long unwitnessedTime;
+
+    public RepairScenario(Simulator simulator, SlowClocks slowClocks) {
+        this.slowClocks = slowClocks;
+        this.mistimed = slowClocks != SlowClocks.NONE;
         this.simulator = simulator;
         world = World.choose(simulator);
         simulator.log(world.shape()::toString);
@@ -91,7 +103,9 @@ public final class RepairScenario {
         lose(apart, clerks);
         clerks.setPauseMax(apart ? Duration.ofSeconds(5) : world.shape().thinkTimeMax());
         boolean withoutBackup = !scheduled || simulator.chance(0.1);
-        long stoppedBy = mistimed ? simulator.newMachine("watch").start().wallNanos() : 0;
+        long stoppedBy = slowClocks == SlowClocks.SOME_SURVIVORS
+                ? simulator.newMachine("watch").start().wallNanos()
+                : 0;
         RepairReport report =
                 repair(new RepairRanges(lost, null, null, withoutBackup, false, !apart, false, stoppedBy, false));
         requireService();
@@ -104,7 +118,10 @@ public final class RepairScenario {
         terminal.call(new Admin.SplitRanges(List.of(Key.of("{z}"))));
         long end = terminal.await("the time", AsyncClient::now);
         List<Version> state = stateAt(Request.LATEST);
-        clerks.judge(state, report);
+        clerks.judge(state, report, unwitnessedTime);
+        if (report.spans().stream().anyMatch(span -> span.openedAt() < unwitnessedTime)) {
+            simulator.count("repairs behind the lost nodes' time");
+        }
         report.spans().forEach(span -> simulator.count("spans repaired from: " + span.source()));
         report.transactions().forEach(_ -> simulator.count("transactions named"));
         if (!terminal.call(new ScheduleCalls.ListSchedules()).schedules().isEmpty()) {
@@ -190,6 +207,7 @@ public final class RepairScenario {
         if (simulator.chance(0.1)) {
             terminal.send(new Admin.DrainNode(simulator.pick(survivors()).nodeId(), false));
         }
+        long offSinceNanos = simulator.nowNanos();
         if (mistimed) {
             survivors().forEach(this::destroy);
             runForUpTo(40);
@@ -204,7 +222,16 @@ public final class RepairScenario {
             victims.forEach(this::destroy);
         }
         reshaping = false;
-        if (mistimed) {
+        if (slowClocks == SlowClocks.ALL_ALIKE) {
+            hasSlowClocks = true;
+            unwitnessedTime = victims.stream()
+                    .mapToLong(host -> host.machine.wallNanos())
+                    .max()
+                    .orElseThrow();
+            survivors()
+                    .forEach(host -> host.machine.setWallError(Duration.ofNanos(offSinceNanos - simulator.nowNanos())));
+            survivors().forEach(Host::letStart);
+        } else if (mistimed) {
             survivors().forEach(this::bootWithAnyClock);
         }
         if (simulator.chance(0.3)) {
@@ -377,7 +404,8 @@ public final class RepairScenario {
 
     private void judgeBackups(long end, List<Version> state, boolean withoutBackup) {
         long deadline = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
-        while (archive.list().getLast().asOf() < end) {
+        // A backup of the lost nodes can be as of a later time than the end.
+        while (archive.list().getLast().asOf() < Math.max(end, unwitnessedTime)) {
             assertThat(simulator.nowNanos())
                     .as("No progress: the time at which backups have yet to go on")
                     .isLessThan(deadline);
