@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -45,7 +46,7 @@ final class Caller {
     private final SimProcess process;
     private final ClientOptions options;
     private final Map<Key, Long> knownVersions = new HashMap<>();
-    private final boolean upgrades;
+    private final AtomicBoolean upgrading;
     private AsyncClient client;
     private Runnable afterEachAnswer = () -> {};
     private long newestSeen;
@@ -55,7 +56,7 @@ final class Caller {
     Caller(World world, String name, Duration timeout) {
         simulator = world.simulator();
         history = world.history();
-        upgrades = world.shape().has(Extra.UPGRADE);
+        upgrading = world.upgrading();
         machine = simulator.newMachine(name);
         process = machine.start();
         loop = process.newLoop("client");
@@ -94,6 +95,7 @@ final class Caller {
 
     CompletableFuture<?> write(Write write) {
         WriteCall call = history.beginWrite(machine.name(), write, newestSeen);
+        boolean upgrades = upgrading.get();
         CompletableFuture<?> answered = client.write(write).whenComplete((answer, failure) -> {
             if (failure == null) {
                 history.endWrite(call, answer);
@@ -180,6 +182,7 @@ final class Caller {
 
     private <T> void track(String kind, CompletableFuture<T> request, boolean usesTimestamp, Consumer<T> onAnswer) {
         outstanding++;
+        boolean upgrades = upgrading.get();
         request.thenAccept(onAnswer).whenComplete((_, failure) -> {
             outstanding--;
             ErrorCode code = failure == null ? null : Futures.codeOf(failure);

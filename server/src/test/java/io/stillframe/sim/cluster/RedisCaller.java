@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -44,7 +45,7 @@ final class RedisCaller {
     private final Ledger ledger;
     private final Keyspace keys;
     private final String name;
-    private final boolean upgrades;
+    private final AtomicBoolean upgrading;
     private final Map<Key, Long> knownVersions = new HashMap<>();
     private @Nullable PendingWatch pendingWatch;
 
@@ -56,7 +57,7 @@ final class RedisCaller {
         history = world.history();
         ledger = world.ledger();
         keys = world.keys();
-        upgrades = world.shape().has(Extra.UPGRADE);
+        upgrading = world.upgrading();
         this.name = name;
         this.link = link;
     }
@@ -143,7 +144,10 @@ final class RedisCaller {
         link.add(
                 List.of("WATCH", text(key)),
                 reply -> watch.answer()
-                        .complete(succeeded("WATCH", reply, ErrorCode.TOOOLD) ? history.watched(key, start) : null));
+                        .complete(
+                                succeeded("WATCH", reply, Set.of(ErrorCode.TOOOLD))
+                                        ? history.watched(key, start)
+                                        : null));
     }
 
     /** MULTI, the steps and EXEC, under the pending watch if there is one. */
@@ -176,7 +180,7 @@ final class RedisCaller {
 
     private void read(List<String> words, Consumer<@Nullable Object> then) {
         link.add(words, reply -> {
-            if (succeeded(words.getFirst(), reply, ErrorCode.TOOOLD)) {
+            if (succeeded(words.getFirst(), reply, Set.of(ErrorCode.TOOOLD))) {
                 then.accept(reply);
             }
         });
@@ -200,9 +204,13 @@ final class RedisCaller {
                 name,
                 Stream.concat(steps.stream().map(Step::key), watched.stream()).toList());
         WriteCall call = history.beginWrite(name, new Write(conditions, steps, false), 0, start);
+        boolean upgrades = upgrading.get();
         link.add(words, reply -> {
             // The history judges whether a write had reason to fail.
-            if (succeeded(words.getFirst(), reply, ErrorCode.ERR)) {
+            if (succeeded(
+                    words.getFirst(),
+                    reply,
+                    upgrades ? Set.of(ErrorCode.ERR, ErrorCode.CROSSGROUP) : Set.of(ErrorCode.ERR))) {
                 then.accept(call, reply);
             } else {
                 history.failWrite(call, ((RedisLink.Failure) requireNonNull(reply)).code());
@@ -210,12 +218,10 @@ final class RedisCaller {
         });
     }
 
-    private boolean succeeded(String command, @Nullable Object reply, ErrorCode alsoAllowed) {
+    private boolean succeeded(String command, @Nullable Object reply, Set<ErrorCode> alsoAllowed) {
         if (reply instanceof RedisLink.Failure(ErrorCode code, String text)) {
             simulator.count("Redis commands: " + code);
-            require(
-                    OUTAGES.contains(code) || code == alsoAllowed || (upgrades && code == ErrorCode.CROSSGROUP),
-                    command + " must not fail with " + text);
+            require(OUTAGES.contains(code) || alsoAllowed.contains(code), command + " must not fail with " + text);
             return false;
         }
         simulator.count("Redis commands: answered");

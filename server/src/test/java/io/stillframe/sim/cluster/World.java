@@ -13,8 +13,13 @@ import io.stillframe.storage.Store;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** What all the actors in one run share. */
+/**
+ * What all the actors in one run share.
+ *
+ * @param upgrading true from the start of a run with an upgrade until every node knows that it has ended
+ */
 record World(
         Simulator simulator,
         Shape shape,
@@ -23,7 +28,8 @@ record World(
         History history,
         MemoryDestination destination,
         MemoryDestination scheduleDestination,
-        Set<Store> misreadingStores) {
+        Set<Store> misreadingStores,
+        AtomicBoolean upgrading) {
 
     static World choose(Simulator simulator) {
         return choose(simulator, Set.of());
@@ -43,7 +49,8 @@ record World(
                 new History(simulator, ledger, shape.retention()),
                 new MemoryDestination(),
                 new MemoryDestination(),
-                Collections.newSetFromMap(new IdentityHashMap<>()));
+                Collections.newSetFromMap(new IdentityHashMap<>()),
+                new AtomicBoolean(shape.has(Extra.UPGRADE)));
     }
 
     MemoryDestination destinationAt(String uri) {
