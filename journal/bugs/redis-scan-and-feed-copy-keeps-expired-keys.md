@@ -6,7 +6,10 @@
 
 **Cause.** `SF.SCAN` gives no deadlines, and an expiry makes no event. The manual's steps left that out.
 
-**Fix,** in the manual only. It now has the consumer ask `PEXPIRETIME` for each scanned key. If the key has changed since the scan, the feed brings
-that version, so the copy ends exact either way. A fourth item in the scan's rows would break programs that expect three.
+**Open** for consumers that follow the steps of 0.7.0.
 
-**Test.** None; the tester's script follows the old steps, and still shows their result.
+**Mended** in the manual only. It now has the consumer ask `PEXPIRETIME` for each scanned key. If the key has changed since the scan, the feed brings
+that version, so the copy ends exact either way. The old steps can give an exact copy only if the scan's rows gain a fourth item, or an expiry makes an event.
+The interface states the opposite of each, and programs that rely on it would break: one that unpacks three items, or one that counts each event as a write.
+
+**Test.** `RedisMeaningTest.aCopyByScanAndFeedLearnsEveryDeadline`. Its check of the old steps is expected to fail.

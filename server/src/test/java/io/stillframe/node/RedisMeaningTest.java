@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.HashSet;
@@ -111,6 +112,26 @@ class RedisMeaningTest {
         }
 
         assertThat(seen).containsExactlyInAnyOrder("*3 +OK :0 :1", "*3 +OK :1 :0");
+    }
+
+    @Test
+    void aCopyByScanAndFeedLearnsEveryDeadline() {
+        ask("SET before v PX 100000");
+        List<String> scan = ask("SF.SCAN a z");
+        ask("SET later v PX 200000");
+        List<String> feed = ask("SF.CHANGES a z FROM " + scan.get(2) + " BLOCK 5000");
+        String before = ask("PEXPIRETIME before").getFirst().substring(1);
+        String later = ask("PEXPIRETIME later").getFirst().substring(1);
+
+        assertThat(Long.parseLong(before))
+                .isEqualTo(
+                        cluster.result(cluster.client().get(Key.of("before"))).expires() / 1_000_000);
+        assertThat(feed).anyMatch(line -> line.startsWith(later)).doesNotContain("before");
+        KnownIssue.expectedToFail(
+                "without PEXPIRETIME",
+                () -> assertThat(scan)
+                        .as("what is known without PEXPIRETIME")
+                        .anyMatch(line -> line.startsWith(before)));
     }
 
     private List<String> ask(String command) {
