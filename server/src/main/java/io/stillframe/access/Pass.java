@@ -137,6 +137,15 @@ public final class Pass {
         return run(WRITE, rights -> rights.objectionTo(write), writing);
     }
 
+    /** Whether {@link #writeFor} would find the user's rights enough just now. Nothing is logged. */
+    public boolean mayWrite(Write write) {
+        if (!(bearer instanceof NamedUser(String name))) {
+            return true;
+        }
+        Rights rights = guard.knowsUsers() ? guard.rightsOf(name) : null;
+        return rights != null && rights.objectionTo(write) == null;
+    }
+
     private <T> CompletableFuture<T> read(
             String action, Function<Rights, @Nullable String> objection, Supplier<CompletableFuture<T>> reading) {
         return run(action, objection, reading).thenApply(found -> {

@@ -25,6 +25,11 @@ interface Backend {
     /** Writes that name a common key take effect in the order of their calls, above every timestamp returned so far. */
     CompletableFuture<Response.Written> write(Write write);
 
+    /** Whether the caller has the right to it just now. */
+    default boolean mayWrite(Write write) {
+        return true;
+    }
+
     CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait);
 
     CompletableFuture<Long> now();

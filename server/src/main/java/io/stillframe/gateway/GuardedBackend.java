@@ -40,6 +40,11 @@ record GuardedBackend(Backend store, Pass pass) implements Backend {
     }
 
     @Override
+    public boolean mayWrite(Write write) {
+        return pass.mayWrite(write);
+    }
+
+    @Override
     public CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait) {
         return pass.readFor(call, () -> store.changes(call, wait));
     }

@@ -98,7 +98,7 @@ final class Sequencer {
                 last.addSharer(task);
                 return;
             }
-            if (last != null && last.canShareRead() && last.grantedLanes == 0 && task.canPassRead()) {
+            if (last != null && last.canShareRead() && last.grantedLanes == 0 && task.canPassRead(backend)) {
                 task.pass(lane.waiting.removeLast());
             }
             if (last != task) {

@@ -44,11 +44,12 @@ final class Task {
         return operation instanceof RedisOperation.Read read && read.isNewestOfOneKey();
     }
 
-    /** Only a write that gets a timestamp whatever the key holds. A failed increment in SF.TXN gets none. */
-    boolean canPassRead() {
+    /** Only a write that gets a timestamp whatever the key holds. A failed increment in SF.TXN gets none, nor does a forbidden write. */
+    boolean canPassRead(Backend backend) {
         return keys.size() == 1
                 && operation instanceof RedisOperation.OrderedWrite ordered
-                && (ordered.write().continueOnError() || ordered.write().steps().getFirst() instanceof Step.Set);
+                && (ordered.write().continueOnError() || ordered.write().steps().getFirst() instanceof Step.Set)
+                && backend.mayWrite(ordered.write());
     }
 
     void addSharer(Task read) {
@@ -90,11 +91,8 @@ final class Task {
             if (failure == null) {
                 onReply.accept(write.replyTo(written));
                 read.read(backend, written.timestamp() - 1, whenDone);
-            } else if (Futures.codeOf(failure) == ErrorCode.NOPERM) {
-                onReply.accept(Reply.failure(failure));
-                read.read(backend, Request.LATEST, whenDone);
             } else {
-                read.failReads(failure);
+                read.refuse(failedRead(failure));
                 onReply.accept(Reply.failure(failure));
                 whenDone.run();
             }
@@ -106,7 +104,7 @@ final class Task {
             if (failure == null) {
                 answerReads(versions);
             } else {
-                failReads(failure);
+                refuse(Futures.codeOf(failure) == ErrorCode.NOPERM ? Reply.failure(failure) : failedRead(failure));
             }
             whenDone.run();
         });
@@ -119,11 +117,9 @@ final class Task {
     }
 
     /** A read of the newest value is always safe to retry, whatever became of a write that it depended on. */
-    private void failReads(Throwable failure) {
-        refuse(
-                switch (Futures.codeOf(failure)) {
-                    case OVERLOADED, NOPERM -> Reply.failure(failure);
-                    default -> new Reply.Failure(ErrorCode.UNAVAILABLE + " " + Futures.messageOf(failure));
-                });
+    private static Reply failedRead(Throwable failure) {
+        return Futures.codeOf(failure) == ErrorCode.OVERLOADED
+                ? Reply.failure(failure)
+                : new Reply.Failure(ErrorCode.UNAVAILABLE + " " + Futures.messageOf(failure));
     }
 }

@@ -42,7 +42,7 @@ class SequencerTest {
             List<String> commands = List.of("MULTI", "SET a 1", "SET b 1", last);
             for (int lapses = 0; lapses < 1 << commands.size(); lapses++) {
                 AtomicBoolean current = new AtomicBoolean();
-                Pipeline pipeline = new Pipeline(current::get);
+                Pipeline pipeline = new Pipeline(new MemoryBackend(), current::get);
                 for (int i = 0; i < commands.size(); i++) {
                     current.set((lapses & (1 << i)) == 0);
                     pipeline.send(commands.get(i));
@@ -77,6 +77,53 @@ class SequencerTest {
             }
             assertThat(concurrent.replies).as("seed %d", seed).isEqualTo(serial.replies);
         }
+    }
+
+    @Test
+    void aReadSeesJustTheEarlierWritesWhileTheRightToWriteComesAndGoes() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            HeldBackend held = new HeldBackend();
+            Pipeline pipeline = new Pipeline(held, () -> true);
+            pipeline.send("INCR a");
+            for (int i = 0; i < 20; i++) {
+                pipeline.letWrite(random.nextBoolean());
+                pipeline.send("GET a", "INCR a");
+                while (random.nextInt(3) == 0 && !held.calls.isEmpty()) {
+                    held.finishAny(random);
+                }
+            }
+            while (!held.calls.isEmpty()) {
+                held.finishAny(random);
+            }
+
+            String sum = "";
+            for (String reply : pipeline.replies) {
+                if (reply.startsWith(":")) {
+                    sum = reply.substring(1);
+                } else if (reply.startsWith("$")) {
+                    assertThat(reply).as("seed %d", seed).endsWith("\n" + sum);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aForbiddenWriteDoesNotFailTheReadBeforeIt() {
+        HeldBackend held = new HeldBackend();
+        Pipeline pipeline = new Pipeline(held, () -> true);
+        pipeline.send("INCR a");
+        pipeline.letWrite(false);
+        pipeline.send("GET a", "INCR a");
+        while (!held.calls.isEmpty()) {
+            held.calls.removeLast().finish().run();
+        }
+
+        assertThat(pipeline.replies)
+                .startsWith(":1", "$1\r\n1")
+                .last()
+                .asString()
+                .startsWith("-NOPERM");
     }
 
     @Test
@@ -197,6 +244,7 @@ class SequencerTest {
 
     private static final class Pipeline {
         final List<String> replies = new ArrayList<>();
+        private final Guard guard = Guard.withoutLog();
         private final RedisSession session;
         private final Sequencer scheduler;
 
@@ -206,13 +254,17 @@ class SequencerTest {
         }
 
         /** That of a named user who may write every key. */
-        Pipeline(BooleanSupplier rightsAreCurrent) {
-            Guard guard = Guard.withoutLog();
-            guard.setUsers(Map.of("ann", new User(List.of(), List.of(Key.EMPTY), false, false)));
+        Pipeline(Backend backend, BooleanSupplier rightsAreCurrent) {
+            letWrite(true);
             guard.serveUsersWhile(rightsAreCurrent);
             GatewayState gateway = new GatewayState(GatewayLimits.defaults(), guard, RequestWatcher.NONE);
             session = new RedisSession(gateway, new Bearer.NamedUser("ann"), "test");
-            scheduler = new Sequencer(new GuardedBackend(new MemoryBackend(), session.pass()));
+            scheduler = new Sequencer(new GuardedBackend(backend, session.pass()));
+        }
+
+        void letWrite(boolean may) {
+            guard.setUsers(
+                    Map.of("ann", new User(List.of(Key.EMPTY), may ? List.of(Key.EMPTY) : List.of(), false, false)));
         }
 
         void send(String... commands) {
