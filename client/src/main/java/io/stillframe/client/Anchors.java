@@ -15,8 +15,11 @@ final class Anchors {
     /** A slot reaches a lower count by chance. */
     private static final int HOT_USES = 12;
 
+    /** A new client's slots are nearly empty, so there a second use is no chance. That rises by one for so many uses. */
+    private static final int USES_PER_RISE = 128;
+
     private final int[] uses = new int[1 << SLOT_BITS];
-    private int nextToFade;
+    private long allUses;
 
     /** The write with an anchor if its keys are of several groups, and otherwise without one. */
     Write choose(Write write) {
@@ -30,12 +33,19 @@ final class Anchors {
                 : write;
     }
 
-    /** Of keys that are about as hot it takes the last, since transactions that take keys in order cannot deadlock. */
+    /**
+     * A hot key that would have to be held alone comes before any that can be shared. Of keys that are about as hot it takes
+     * the last, since transactions that take keys in order cannot deadlock.
+     */
     private Key hottest(Write write) {
         Key hottest = write.routingKey();
-        int highestHeat = -1;
+        long highestHeat = -1;
+        int hotUses = Math.clamp(allUses / USES_PER_RISE, 2, HOT_USES);
         for (Step step : write.steps()) {
-            int heat = Integer.highestOneBit(countUse(step.key()) / HOT_USES);
+            long heat = Integer.highestOneBit(countUse(step.key()) / hotUses);
+            if (!(step instanceof Step.Increment || step instanceof Step.ReadOnly)) {
+                heat <<= Integer.SIZE;
+            }
             if (heat > highestHeat || (heat == highestHeat && hottest.isBefore(step.key()))) {
                 highestHeat = heat;
                 hottest = step.key();
@@ -45,7 +55,7 @@ final class Anchors {
     }
 
     private int countUse(Key key) {
-        uses[nextToFade++ & (uses.length - 1)] /= 2;
+        uses[(int) allUses++ & (uses.length - 1)] /= 2;
         return ++uses[(key.hashCode() * GOLDEN_RATIO) >>> (Integer.SIZE - SLOT_BITS)];
     }
 }

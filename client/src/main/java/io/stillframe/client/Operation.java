@@ -96,7 +96,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
         return false;
     }
 
-    /** Whether {@link TransactionOrder} holds it back. If so, it has never been sent. */
+    /** Whether it waits behind its client's own transactions. If so, no attempt of it can land. */
     boolean awaitsItsTurn() {
         return false;
     }

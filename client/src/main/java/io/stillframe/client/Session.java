@@ -4,13 +4,21 @@ import io.stillframe.protocol.Key;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers a client's writes, and keeps the unfinished ones of each key in a queue. */
 final class Session {
     /** It is odd, so no two ranges get the same id. */
     private static final long ID_SPREAD = 0x9e3779b97f4a7c15L;
+
+    /** A write is sent up to so many places behind an unfinished transaction. More would only wait in their node's window. */
+    private static final int PLACES_BEHIND_TRANSACTION = 40;
+
+    /** Each takes its leader a round of its own, so it counts as several writes. */
+    private static final int PLACES_PER_TRANSACTION = 8;
 
     final TransactionOrder transactions = new TransactionOrder();
 
@@ -41,6 +49,10 @@ final class Session {
     static final class Place {
         final WriteOperation<?> write;
         private final Key key;
+        private long position;
+
+        /** The queue's transactions by position. Its places share this, from the first transaction on. */
+        private @Nullable NavigableMap<Long, WriteOperation<?>> transactions;
 
         @Nullable
         Place earlier;
@@ -51,6 +63,18 @@ final class Session {
         private Place(WriteOperation<?> write, Key key) {
             this.write = write;
             this.key = key;
+        }
+
+        /** The last transaction before it in the queue. */
+        @Nullable
+        WriteOperation<?> transactionAhead() {
+            return transactionAheadBy(1);
+        }
+
+        private @Nullable WriteOperation<?> transactionAheadBy(int places) {
+            Map.Entry<Long, WriteOperation<?>> ahead =
+                    transactions == null ? null : transactions.floorEntry(position - places);
+            return ahead == null ? null : ahead.getValue();
         }
     }
 
@@ -86,15 +110,31 @@ final class Session {
         place.earlier = last;
         if (last != null) {
             last.later = place;
+            place.position = last.position + (last.write.crossesGroups ? PLACES_PER_TRANSACTION : 1);
+            place.transactions = last.transactions;
+        }
+        if (write.crossesGroups) {
+            place.transactions = place.transactions == null ? new TreeMap<>() : place.transactions;
+            place.transactions.put(place.position, write);
         }
         lastByKey.put(key, place);
         return place;
     }
 
-    /** An earlier write in the keys' queues that the transaction must wait for, or null. */
+    /** An earlier write in the keys' queues that must finish before this one is sent, or null. */
     @Nullable
-    WriteOperation<?> blockerOf(WriteOperation<?> transaction) {
-        for (Map.Entry<Key, Boolean> use : transaction.uses().entrySet()) {
+    WriteOperation<?> blockerOf(WriteOperation<?> write) {
+        for (Place place : write.places) {
+            WriteOperation<?> farAhead = place.transactionAheadBy(PLACES_BEHIND_TRANSACTION);
+            if (farAhead != null) {
+                return farAhead;
+            }
+        }
+        return write.crossesGroups ? blockerOfUnqueuedKeys(write) : null;
+    }
+
+    private @Nullable WriteOperation<?> blockerOfUnqueuedKeys(WriteOperation<?> transaction) {
+        for (Map.Entry<Key, Boolean> use : transaction.unqueuedUses().entrySet()) {
             for (Place place = lastByKey.get(use.getKey()); place != null; place = place.earlier) {
                 if (place.write.serial < transaction.serial
                         && !(use.getValue() && place.write.uses().getOrDefault(place.key, false))) {
@@ -106,6 +146,9 @@ final class Session {
     }
 
     void leave(Place place) {
+        if (place.transactions != null) {
+            place.transactions.remove(place.position);
+        }
         if (place.earlier != null) {
             place.earlier.later = place.later;
         }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's unfinished transactions, by key. No one range sees all the writes that a transaction must follow, so the
  * client holds a write back until those have finished. Writes that only add to a key do not wait for each other.
+ *
+ * <p>Keys of the anchor's group are left to {@link Session}'s queues, since the anchor's range does see their writes.
  */
 final class TransactionOrder {
     private final Map<Key, NavigableMap<Long, WriteOperation<?>>> adding = new HashMap<>();
@@ -31,7 +33,7 @@ final class TransactionOrder {
 
     void add(WriteOperation<?> transaction) {
         transaction
-                .uses()
+                .unqueuedUses()
                 .forEach((key, adds) -> (adds ? adding : others)
                         .computeIfAbsent(key, unused -> new TreeMap<>())
                         .put(transaction.serial, transaction));
@@ -39,7 +41,7 @@ final class TransactionOrder {
 
     void remove(WriteOperation<?> transaction) {
         transaction
-                .uses()
+                .unqueuedUses()
                 .forEach((key, adds) -> (adds ? adding : others).computeIfPresent(key, (unused, queue) -> {
                     queue.remove(transaction.serial);
                     return queue.isEmpty() ? null : queue;

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * heard on that connection, will have passed its expiry by the write's deadline: nothing can land after its caller has
  * been told UNKNOWN. A retry keeps the expiry, since receipts go by it.
  *
- * <p>A write across groups is in no key's queue: see {@link TransactionOrder}.
+ * <p>A write across groups is in the queues of its anchor's group only. For its other keys see {@link TransactionOrder}.
  */
 final class WriteOperation<T> extends Operation<T> {
     private static final long[] NOTHING = {};
@@ -44,12 +45,13 @@ final class WriteOperation<T> extends Operation<T> {
 
     private static final Duration PAUSE_FOR_A_CLOCK = Duration.ofMillis(100);
 
+    final List<Session.Place> places = new ArrayList<>(1);
+    final boolean crossesGroups;
     private final Write write;
     private final Session session;
-    private final List<Session.Place> places = new ArrayList<>(1);
-    private final boolean crossesGroups;
     private final boolean ordered;
     private @Nullable Map<Key, Boolean> uses;
+    private Map<Key, Boolean> unqueuedUses = Map.of();
 
     /** Until it has no earlier transaction to wait for, or as a transaction no earlier write. */
     private boolean mayBeBlocked;
@@ -78,6 +80,9 @@ final class WriteOperation<T> extends Operation<T> {
     /** The attempt in flight is expected to be applied, so later writes may be sent behind it. */
     private boolean promising;
 
+    /** It is a transaction, and its node cannot keep that in order with other writes. */
+    private boolean goesAlone;
+
     private boolean retryingAlone;
     private boolean awaitingTime;
     private @Nullable RpcConnection askedForTime;
@@ -103,15 +108,43 @@ final class WriteOperation<T> extends Operation<T> {
         return uses;
     }
 
+    /** Those of a transaction's uses for which it is in no key's queue. */
+    Map<Key, Boolean> unqueuedUses() {
+        return unqueuedUses;
+    }
+
     @Override
     void onStarted() {
         if (!crossesGroups) {
             write.conditions().forEach(condition -> queueFor(condition.key()));
             write.steps().forEach(step -> queueFor(step.key()));
         } else if (ordered) {
+            unqueuedUses = new HashMap<>();
+            uses().forEach((used, onlyAdds) -> {
+                if (!onlyAdds && write.scans().isEmpty() && used.isInGroupOf(key)) {
+                    queueFor(used);
+                } else {
+                    unqueuedUses.put(used, onlyAdds);
+                }
+            });
             session.transactions.add(this);
         }
-        mayBeBlocked = !session.transactions.isEmpty();
+        boolean followsTransaction = transactionAhead() != null;
+        if (followsTransaction) {
+            joinBacklog();
+        }
+        mayBeBlocked = followsTransaction || !session.transactions.isEmpty();
+    }
+
+    /** An unfinished transaction that is before it in some key's queue. */
+    private @Nullable WriteOperation<?> transactionAhead() {
+        for (Session.Place place : places) {
+            WriteOperation<?> ahead = place.transactionAhead();
+            if (ahead != null) {
+                return ahead;
+            }
+        }
+        return null;
     }
 
     /** By an old reading a new write would expire too early to ride out a failover, and a retry would not be sent. */
@@ -119,6 +152,10 @@ final class WriteOperation<T> extends Operation<T> {
     boolean prepareFor(RpcConnection connection) {
         if (write.hasNewFields() && !connection.knowsDeadlines()) {
             onRefused(Response.Failure.needsUpgrade(write));
+            return false;
+        }
+        goesAlone = crossesGroups && !connection.ordersTransactions();
+        if (goesAlone && follows().length > 0) {
             return false;
         }
         boolean asked = connection == askedForTime;
@@ -174,12 +211,12 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     boolean awaitsItsTurn() {
-        return blocked && !isFinished();
+        return !isFinished() && !mayStillLand() && (blocked || transactionAhead() != null);
     }
 
     @Override
     boolean awaitsKeys() {
-        return blocked || waitsInLines;
+        return blocked || waitsInLines || transactionAhead() != null;
     }
 
     /** A write that may have been applied does not wait, since it must learn its outcome in time. */
@@ -249,7 +286,7 @@ final class WriteOperation<T> extends Operation<T> {
     private boolean isBlocked() {
         if (mayBeBlocked && !blocked) {
             WriteOperation<?> blocker = session.transactions.blockerOf(this);
-            if (blocker == null && crossesGroups) {
+            if (blocker == null) {
                 blocker = session.blockerOf(this);
             }
             if (blocker == null) {
@@ -265,8 +302,12 @@ final class WriteOperation<T> extends Operation<T> {
         blocking = blocking == null ? new ArrayList<>(1) : blocking;
         blocking.add(later);
         later.blocked = true;
-        if (later.crossesGroups && !later.inBacklog) {
-            later.inBacklog = true;
+        later.joinBacklog();
+    }
+
+    private void joinBacklog() {
+        if (crossesGroups && !inBacklog) {
+            inBacklog = true;
             dispatcher.transactionBacklog.add();
         }
     }
@@ -302,7 +343,7 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     void onSent() {
-        promising = !retryingAlone;
+        promising = !retryingAlone && !goesAlone;
         if (promising) {
             wakeFollowers();
         }
@@ -323,7 +364,15 @@ final class WriteOperation<T> extends Operation<T> {
     @Override
     void onRefused(Response.Failure failure) {
         switch (failure.code()) {
-            case OUT_OF_ORDER -> retry();
+            case OUT_OF_ORDER -> {
+                // A transaction may take long without being refused, and until it ends another attempt would fare no
+                // better.
+                WriteOperation<?> ahead = transactionAhead();
+                if (ahead != null && !isHeldBack()) {
+                    ahead.block(this);
+                }
+                retry();
+            }
             case FUTURE -> {
                 // A timestamp that some node has already given out is not in the future: this node's clock will catch
                 // up.
@@ -396,6 +445,7 @@ final class WriteOperation<T> extends Operation<T> {
         if (blocking != null) {
             for (WriteOperation<?> later : blocking) {
                 later.blocked = false;
+                later.retryingAlone = false;
                 later.onKeysFree();
             }
         }
@@ -436,7 +486,10 @@ final class WriteOperation<T> extends Operation<T> {
     private void wakeFollowers() {
         for (Session.Place place : places) {
             if (place.later != null && !place.later.write.isInFlight()) {
-                place.later.write.wake();
+                WriteOperation<?> later = place.later.write;
+                long freeNanos = crossesGroups ? dispatcher.loop.nanoTime() : readyNanos;
+                later.readyNanos += Math.max(0, freeNanos - later.readyNanos);
+                later.wake();
             }
         }
     }

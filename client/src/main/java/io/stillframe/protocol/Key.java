@@ -51,7 +51,7 @@ public final class Key implements Comparable<Key> {
         return length == bytes.length ? this : new Key(Arrays.copyOf(bytes, length));
     }
 
-    boolean isInGroupOf(Key other) {
+    public boolean isInGroupOf(Key other) {
         return Arrays.equals(bytes, 0, groupLength(), other.bytes, 0, other.groupLength());
     }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Hello(
         Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
-    public static final Support PROTOCOL = new Support(1, 1);
+    public static final Support PROTOCOL = new Support(2, 1);
     public static final Support FORMAT = new Support(3, 2);
 
     /** Releases 0.4.0 and 0.5.0 state the format of 0.6.0, and are known by their shorter hello. */

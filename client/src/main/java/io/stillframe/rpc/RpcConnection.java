@@ -30,6 +30,7 @@ public final class RpcConnection {
     public static final long NOT_SENT = 0;
 
     private static final int FORMAT_WITH_DEADLINES = 3;
+    private static final int PROTOCOL_WITH_ORDERED_TRANSACTIONS = 2;
 
     private static final int SILENT_TICKS = 5;
     private static final int DEAD_TICKS = 50;
@@ -70,6 +71,7 @@ public final class RpcConnection {
     private State state = State.CONNECTING;
     private boolean greeted;
     private int nodeFormat;
+    private int nodeProtocol;
     private int nodeId = RangeDescriptor.NO_NODE;
     private boolean ticking;
     private long lastId;
@@ -102,6 +104,11 @@ public final class RpcConnection {
     /** A node of 0.6.0 closes a connection on which a write with a deadline comes. It must have said hello. */
     public boolean knowsDeadlines() {
         return nodeFormat >= FORMAT_WITH_DEADLINES;
+    }
+
+    /** Whether a write across groups may be in flight together with those that it follows, or that follow it. */
+    public boolean ordersTransactions() {
+        return nodeProtocol >= PROTOCOL_WITH_ORDERED_TRANSACTIONS;
     }
 
     public State state() {
@@ -254,6 +261,7 @@ public final class RpcConnection {
         hear(node.clock());
         nodeId = node.nodeId();
         nodeFormat = node.format().version();
+        nodeProtocol = node.protocol().version();
         greeted = true;
     }
 

@@ -7,7 +7,9 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
@@ -18,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -68,6 +71,99 @@ public final class ContentionScenario {
             call(gateway, () -> someOf(own, simulator.pick(List.of(1, 2))), true);
         }
 
+        runAndCheck(calm, hot);
+        if (calm) {
+            assertThat(Duration.ofNanos(bystandersWaitNanos))
+                    .as("the longest write of other keys")
+                    .isLessThan(BYSTANDERS_WAIT_MAX);
+        }
+    }
+
+    /** A few Java clients keep many writes of the same keys in flight, beside some callers that send one at a time. */
+    public void runPipelines() {
+        form();
+        List<Key> hot = cluster.fill(simulator.pick(List.of(3, 6))).stream()
+                .map(start -> Key.of(start + "/"))
+                .toList();
+        AsyncClient gateway = gateway(cluster.nodes.getFirst());
+        for (int caller = simulator.pick(List.of(0, 1, 4)); caller > 0; caller--) {
+            call(gateway, () -> someOf(hot, 2), false);
+        }
+        List<Pipeline> pipelines = new ArrayList<>();
+        for (int client = simulator.pick(List.of(1, 3)); client > 0; client--) {
+            Pipeline pipeline = new Pipeline(hot, Key.of(simulator.pick(hot) + "account" + client));
+            pipelines.add(pipeline);
+            for (int depth = simulator.pick(List.of(3, 12)); depth > 0; depth--) {
+                pipeline.sendNext();
+            }
+        }
+
+        runAndCheck(simulator.chance(0.2), hot);
+        pipelines.forEach(Pipeline::checkOrder);
+    }
+
+    /** Nobody else writes its account, so the order of its writes says which of its guarded debits go through. */
+    private final class Pipeline {
+        private record Sent(Write write, boolean due, CompletableFuture<Response.Written> answer) {}
+
+        private final AsyncClient client = cluster.newClient(cluster.nodes.getFirst());
+        private final List<Sent> sent = new ArrayList<>();
+        private final List<Key> hot;
+        private final Key account;
+        private long balance;
+
+        Pipeline(List<Key> hot, Key account) {
+            this.hot = hot;
+            this.account = account;
+        }
+
+        void sendNext() {
+            List<Key> keys = new ArrayList<>(someOf(hot, simulator.pick(List.of(0, 1, 1, 1, 2))));
+            if (simulator.chance(0.5)) {
+                keys.add(Key.of(simulator.pick(hot) + "once" + writes));
+            }
+            String mark = ++writes + ",";
+            List<Step> steps = new ArrayList<>(appending(keys, mark));
+            List<Condition> guards = List.of();
+            boolean due = true;
+            if (keys.isEmpty() || simulator.chance(0.4)) {
+                long amount = simulator.pick(List.of(-3L, -2L, -1L, 1L, 2L));
+                steps.addFirst(new Step.Increment(account, amount));
+                if (amount < 0 || simulator.chance(0.7)) {
+                    guards = List.of(new Condition.AtLeast(account, -amount));
+                }
+                due = balance + amount >= 0;
+                balance += due ? amount : 0;
+            }
+            Write write = new Write(guards, steps, false);
+            Write anchored =
+                    simulator.chance(0.8) ? write.withAnchor(steps.getFirst().key()) : write;
+            sent.add(new Sent(write, due, send(client, anchored, keys, mark, this::sendNext)));
+        }
+
+        void checkOrder() {
+            Map<Key, Long> lastApplied = new TreeMap<>();
+            for (Sent each : sent) {
+                Response.Written written = each.answer().resultNow();
+                assertThat(written.applied())
+                        .as("whether %s was applied", each.write())
+                        .isEqualTo(each.due());
+                for (Step step : each.write().steps()) {
+                    if (step instanceof Step.Append
+                            || !each.write().conditions().isEmpty()) {
+                        assertThat(written.timestamp())
+                                .as("the timestamp of %s", each.write())
+                                .isGreaterThanOrEqualTo(lastApplied.getOrDefault(step.key(), 0L));
+                    }
+                    if (written.applied()) {
+                        lastApplied.merge(step.key(), written.timestamp(), Math::max);
+                    }
+                }
+            }
+        }
+    }
+
+    private void runAndCheck(boolean calm, List<Key> hot) {
         for (int second = 0; second < SECONDS; second++) {
             cluster.runFor(Duration.ofSeconds(1));
             if (!calm) {
@@ -78,11 +174,6 @@ public final class ContentionScenario {
         simulator.await("every answer", Duration.ofMinutes(1), () -> callers == 0);
 
         check();
-        if (calm) {
-            assertThat(Duration.ofNanos(bystandersWaitNanos))
-                    .as("the longest write of other keys")
-                    .isLessThan(BYSTANDERS_WAIT_MAX);
-        }
     }
 
     private void form() {
@@ -109,26 +200,39 @@ public final class ContentionScenario {
     private void call(AsyncClient client, Supplier<List<Key>> choice, boolean isBystander) {
         List<Key> keys = choice.get();
         String mark = ++writes + ",";
-        List<Step> steps = keys.stream()
+        long startNanos = simulator.nowNanos();
+        Write write = new Write(List.of(), appending(keys, mark), false);
+        send(client, write, keys, mark, () -> call(client, choice, isBystander)).thenRun(() -> {
+            if (isBystander) {
+                bystandersWaitNanos = Math.max(bystandersWaitNanos, simulator.nowNanos() - startNanos);
+            }
+        });
+    }
+
+    private static List<Step> appending(List<Key> keys, String mark) {
+        return keys.stream()
                 .<Step>map(key -> new Step.Append(key, mark.getBytes(US_ASCII)))
                 .toList();
-        long startNanos = simulator.nowNanos();
+    }
+
+    /** The write appends the mark to those keys, if it is applied. */
+    private CompletableFuture<Response.Written> send(
+            AsyncClient client, Write write, List<Key> keys, String mark, Runnable sendNext) {
         callers++;
-        client.write(new Write(List.of(), steps, false)).whenComplete((written, failure) -> {
+        return client.write(write).whenComplete((written, failure) -> {
             callers--;
             if (failure != null) {
                 errors.add(Futures.codeOf(failure) + " " + Futures.messageOf(failure));
                 return;
             }
-            simulator.count("writes that committed");
-            keys.forEach(key -> appendedByTimestamp
-                    .computeIfAbsent(key, _ -> new TreeMap<>())
-                    .put(written.timestamp(), mark));
-            if (isBystander) {
-                bystandersWaitNanos = Math.max(bystandersWaitNanos, simulator.nowNanos() - startNanos);
+            if (written.applied()) {
+                simulator.count("writes that committed");
+                keys.forEach(key -> appendedByTimestamp
+                        .computeIfAbsent(key, _ -> new TreeMap<>())
+                        .put(written.timestamp(), mark));
             }
             if (!stopping) {
-                call(client, choice, isBystander);
+                sendNext.run();
             }
         });
     }

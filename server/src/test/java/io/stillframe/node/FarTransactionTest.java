@@ -18,6 +18,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +138,49 @@ class FarTransactionTest {
                 client.write(adding(YONDER).withConditions(covered).withAnchor(WEST));
         client.write(debit);
         assertThat(cluster.result(guarded).applied()).isTrue();
+    }
+
+    /** The fault test's Java client. Slow links stand in for nodes that are short of CPU. */
+    @Test
+    void aClientThatNeverWaitsKeepsUpOnSlowNodes() {
+        cluster.nodes.forEach(node -> cluster.moveAway(node, Duration.ofMillis(25)));
+        AsyncClient client = cluster.client();
+        Random random = new Random(1);
+        List<List<CompletableFuture<Long>>> stampsByKey = Stream.<List<CompletableFuture<Long>>>generate(ArrayList::new)
+                .limit(5)
+                .toList();
+        for (int round = 0; round < 500; round++) {
+            int put = random.nextInt(5);
+            for (int i = 0; i < 3; i++) {
+                stampsByKey.get(put).add(client.delete(Key.of("west" + put)));
+            }
+            int set = random.nextInt(5);
+            List<Step> steps = List.of(Step.delete(Key.of("west" + set)), new Step.Increment(YONDER, 1));
+            stampsByKey
+                    .get(set)
+                    .add(client.write(new Write(List.of(), steps, false)).thenApply(Response.Written::timestamp));
+            cluster.runFor(Duration.ofMillis(40));
+        }
+
+        stampsByKey.forEach(
+                stamps -> assertThat(cluster.result(Futures.all(stamps))).isSorted());
+    }
+
+    /** The first transaction waits for a stalled range, so the second is prepared before it. */
+    @Test
+    void aFalseConditionIsNotDatedBeforeTheWriteThatItFollows() {
+        AsyncClient client = cluster.client();
+        cluster.put("west", "0");
+        yonder.stall("writer", Duration.ofMillis(1500));
+        Write first = new Write(List.of(), List.of(Step.delete(WEST), Step.delete(YONDER)), false);
+        Write second = new Write(List.of(new Condition.AtLeast(Key.of("a"), 1)), List.of(Step.delete(WEST)), false);
+
+        var earlier = client.write(first.withAnchor(WEST));
+        var later = client.write(second.withAnchor(WEST));
+
+        assertThat(cluster.result(later).applied()).isFalse();
+        assertThat(cluster.result(later).timestamp())
+                .isGreaterThan(cluster.result(earlier).timestamp());
     }
 
     @Test

@@ -67,6 +67,8 @@ public enum Scenario {
     COSTS,
     /** Whole nodes under many transactions on the same few keys. */
     CONTENTION,
+    /** Whole nodes under Java clients that each keep many transactions on the same keys in flight. */
+    PIPELINES,
     /** Whole nodes that all lose power, but for one that stays off or is beyond a partition. */
     OUTAGE,
     /** Whole nodes that lose power again and again, while clients only ask for the time. */
@@ -127,6 +129,7 @@ public enum Scenario {
             case CROWDED -> new CrowdedScenario(simulator).run();
             case COSTS -> new CostScenario(simulator).run();
             case CONTENTION -> new ContentionScenario(simulator).run();
+            case PIPELINES -> new ContentionScenario(simulator).runPipelines();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();
             case REDIS -> new ClusterScenario(simulator, false, Extra.REDIS).run();

@@ -77,6 +77,11 @@ class SimulationTest {
     }
 
     @Test
+    void aClientsTransactionsInFlightKeepTheirOrder() {
+        assertThat(eventsOf(Scenario.PIPELINES, 16)).contains("writes that committed", "faults and changes of ranges");
+    }
+
+    @Test
     void operatorsCommandsTakeEffectAtMostOnceAndNeverLate() {
         assertThat(eventsOf(Scenario.COMMANDS, 10))
                 .contains("commands: done", "commands: UNKNOWN", "faults: PAUSED_RECEIVER", "faults: KILLED_LEADER");

@@ -69,8 +69,8 @@ final class Coordinator {
     }
 
     /** Any thread. */
-    void begin(Request.Attempt attempt, Consumer<Response> reply) {
-        Transaction transaction = new Transaction(this, attempt, reply);
+    void begin(Request.Attempt attempt, Consumer<Response> reply, Runnable letFollow) {
+        Transaction transaction = new Transaction(this, attempt, reply, letFollow);
         loop.execute(() -> {
             unanswered.add(transaction);
             sweepSoon();

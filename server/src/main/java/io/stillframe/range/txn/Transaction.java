@@ -25,19 +25,25 @@ final class Transaction {
     final Request.Attempt attempt;
     final Key anchor;
     final Part whole;
+
+    /** Lets its {@link Followers} go on. */
+    final Runnable letFollow;
+
     private final Coordinator coordinator;
     private final Consumer<Response> reply;
     private final long lostBeforeNanos;
     private @Nullable Try current;
     private KeyLines.@Nullable Place place;
     private long serial;
+    private long beganNanos;
     private long turnNanos;
     private Stride stride = Stride.SIDE_BY_SIDE;
     private int conflicts;
     private boolean answered;
     private String problem = "it came too late";
 
-    Transaction(Coordinator coordinator, Request.Attempt attempt, Consumer<Response> reply) {
+    Transaction(Coordinator coordinator, Request.Attempt attempt, Consumer<Response> reply, Runnable letFollow) {
+        this.letFollow = letFollow;
         this.coordinator = coordinator;
         this.attempt = attempt;
         this.anchor = attempt.routingKey();
@@ -48,6 +54,7 @@ final class Transaction {
 
     void begin(long serial) {
         this.serial = serial;
+        beganNanos = coordinator.loop.nanoTime();
         tryAgain();
     }
 
@@ -88,6 +95,9 @@ final class Transaction {
     /** Call it often. */
     void checkTime() {
         giveUpIfExpired();
+        if (coordinator.loop.nanoTime() - beganNanos >= Followers.WAIT_NANOS_MAX) {
+            letFollow.run();
+        }
         if (coordinator.loop.nanoTime() - turnNanos >= KeyLines.TURN_NANOS_MAX) {
             markStuck();
         }
@@ -170,6 +180,7 @@ final class Transaction {
             leaveLines();
             coordinator.onAnswered(this);
             reply.accept(response);
+            letFollow.run();
         }
     }
 }

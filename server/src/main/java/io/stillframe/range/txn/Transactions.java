@@ -17,6 +17,7 @@ import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Requests;
 import io.stillframe.range.state.LogForm;
 import io.stillframe.storage.Store;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class Transactions {
     private final Participant participant;
     private final Inquiries inquiries;
     private final Recovery recovery;
+    private final Followers followers = new Followers();
 
     public Transactions(
             ReplicaServices services,
@@ -57,8 +59,8 @@ public final class Transactions {
 
     /** Any thread. */
     public void serve(Request request, Consumer<Response> reply) {
-        if (request instanceof Request.Attempt attempt && needsCoordinator(attempt)) {
-            coordinator.begin(attempt, reply);
+        if (request instanceof Request.Attempt attempt) {
+            serveAttempt(attempt, reply);
         } else if (request instanceof Request.OfTransaction step) {
             switch (step) {
                 case Request.Prepare prepare -> participant.prepare(prepare, reply);
@@ -69,6 +71,34 @@ public final class Transactions {
         } else {
             requests.serve(request, reply);
         }
+    }
+
+    private void serveAttempt(Request.Attempt attempt, Consumer<Response> reply) {
+        CompletableFuture<?> turn = followers.turnOf(attempt);
+        if (turn != null) {
+            serveAfter(turn, attempt, reply);
+        } else if (needsCoordinator(attempt)) {
+            coordinator.begin(attempt, reply, followers.holdBehind(attempt));
+        } else {
+            requests.serve(attempt, reply);
+        }
+    }
+
+    /** The attempt is sent back if the clock by which it expires is set back meanwhile. */
+    private void serveAfter(CompletableFuture<?> turn, Request.Attempt attempt, Consumer<Response> reply) {
+        Runnable letFollow = followers.holdBehind(attempt);
+        long lostBeforeNanos = coordinator.clock.lostNanos();
+        turn.thenRun(() -> coordinator.loop.execute(() -> {
+            if (coordinator.clock.lostNanos() != lostBeforeNanos) {
+                reply.accept(new Response.Redirect(route(attempt.routingKey())));
+                letFollow.run();
+            } else if (needsCoordinator(attempt)) {
+                coordinator.begin(attempt, reply, letFollow);
+            } else {
+                requests.serve(attempt, reply);
+                letFollow.run();
+            }
+        }));
     }
 
     /** The ordinary way refuses or redirects a write across ranges that this node cannot coordinate. */

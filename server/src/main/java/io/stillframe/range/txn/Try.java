@@ -218,14 +218,24 @@ final class Try implements Proposal.Stamper {
         int partsHeld = prepared.size();
         drop();
         if (vote instanceof Response.Written unmet) {
-            own = null;
-            logDecision(unmet.timestamp(), List.of());
+            onUnmet(unmet.timestamp());
             return;
         }
         switch (vote instanceof Response.Failure failure ? failure.code() : ErrorCode.UNAVAILABLE) {
             case KEYS_HELD -> transaction.onConflict(stride.afterConflict(partsHeld));
             case RESTORING, DISK_FULL, OVERLOADED, TOOLARGE, FUTURE -> transaction.answer(vote);
             default -> transaction.onUnreachable(key);
+        }
+    }
+
+    /** The writes that it follows may land after that moment, and make the condition true. So then it must come again. */
+    private void onUnmet(long falseAt) {
+        if (transaction.attempt.follows().length > 0) {
+            transaction.answer(
+                    new Response.Failure(ErrorCode.OUT_OF_ORDER, "an earlier write to this key had not ended"));
+        } else {
+            own = null;
+            logDecision(falseAt, List.of());
         }
     }
 
@@ -269,6 +279,7 @@ final class Try implements Proposal.Stamper {
                         id,
                         WriteCost.atMost(decision).heapBytes(),
                         outcome -> coordinator.loop.execute(() -> onDecided(outcome, spans))));
+        transaction.letFollow.run();
     }
 
     /** A scan is recorded whole. Its pieces have the bounds of every range that it crosses, so the request does not limit them. */

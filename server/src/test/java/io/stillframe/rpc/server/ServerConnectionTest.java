@@ -220,7 +220,7 @@ class ServerConnectionTest implements AutoCloseable {
         Hello.Support newer = new Hello.Support(5, 4);
 
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(newer, Hello.FORMAT, "", 0, 0, 0, false)))
-                .hasMessageContaining("protocol versions 1 to 1 and the caller 4 to 5");
+                .hasMessageContaining("protocol versions 1 to 2 and the caller 4 to 5");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, newer, "blue", 2, 0, 0, false)))
                 .hasMessageContaining("data format");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(Hello.of(new Identity("green", 2, 0), 0)))

@@ -63,6 +63,7 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
 
     /** States the previous release's format in its hello, by which clients know what not to send. */
     private static final class OldGreeter implements Connection {
+        private static final Hello.Support PROTOCOL = new Hello.Support(1, 1);
         private static final Hello.Support FORMAT = new Hello.Support(Hello.FORMAT.oldest(), Hello.FORMAT.oldest());
 
         private final Connection connection;
@@ -80,7 +81,7 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
             greeted = true;
             Hello own = Hello.read(frame);
             return connection.send(new Hello(
-                            own.protocol(),
+                            PROTOCOL,
                             FORMAT,
                             own.clusterId(),
                             own.nodeId(),
