@@ -24,6 +24,7 @@ public final class Validation {
             case Request.Time time -> checkBound(time.routingKey());
             case Request.Fence fence -> checkJob(fence.job(), checkSpan(fence.span()));
             case Request.Load load -> checkJob(load.job(), checkRows(load.rows()));
+            case Request.TakeBack back -> checkJob(back.job(), checkSpan(back.span()));
             case Request.Discard discard -> checkJob(discard.job(), checkSpan(discard.span()));
             case Request.Unfence unfence -> checkJob(unfence.job(), checkSpan(unfence.span()));
             case Request.Prepare prepare -> checkKey(prepare.anchor()) + check(prepare.part());
@@ -88,6 +89,7 @@ public final class Validation {
             case Request.Time unused -> 1;
             case Request.Fence unused -> 1;
             case Request.Discard unused -> 1;
+            case Request.TakeBack unused -> 1;
             case Request.Unfence unused -> 1;
             case Request.Prepare prepare ->
                 prepare.part().conditions().size() + prepare.part().steps().size();

@@ -17,7 +17,6 @@ import io.stillframe.storage.lookup.Lookups;
 import io.stillframe.storage.memtable.Change;
 import io.stillframe.storage.memtable.FreezePolicy;
 import io.stillframe.storage.read.CurrentLayers;
-import io.stillframe.storage.read.DeadSpans;
 import io.stillframe.storage.read.Demand;
 import io.stillframe.storage.read.Layers;
 import io.stillframe.storage.read.SpanSizes;
@@ -50,7 +49,6 @@ final class MvccStore implements Store {
     private final StoreThreads threads;
     private final FreezePolicy policy = new FreezePolicy();
     private final Demand demand = new Demand();
-    private final DeadSpans deadSpans = new DeadSpans();
     private final GcThreshold threshold;
     private final Segments segments;
     private final Catalog catalog;
@@ -124,12 +122,12 @@ final class MvccStore implements Store {
 
     @Override
     public Snapshot snapshot() {
-        return new StoreSnapshot(current, threshold, demand, deadSpans, sizes);
+        return new StoreSnapshot(current, threshold, demand, sizes);
     }
 
     @Override
     public Snapshot standingSnapshot() {
-        StoreSnapshot snapshot = new StoreSnapshot(current, threshold, demand, deadSpans, sizes);
+        StoreSnapshot snapshot = new StoreSnapshot(current, threshold, demand, sizes);
         standing.removeIf(StoreSnapshot::isClosed);
         standing.add(snapshot);
         return snapshot;
@@ -218,6 +216,13 @@ final class MvccStore implements Store {
             engine.close();
             threads.awaitTidying();
             folder.close();
+        }
+    }
+
+    /** Also below the GC threshold, where only kept history is whole. */
+    Version find(Key key, long asOf) {
+        try (Layers layers = current.pin()) {
+            return layers.find(key, asOf);
         }
     }
 

@@ -13,6 +13,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.copy.SpanCopy;
 import io.stillframe.storage.memtable.Memtable;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.run.CopiedSlice;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelFiles;
@@ -137,7 +138,15 @@ public interface Store extends AutoCloseable {
         Version cachedLatest(Key key);
 
         /** Removes every version in the span, so that it can be filled again with old timestamps. */
-        void clear(Span span);
+        default void clear(Span span) {
+            clear(Clearing.ofAll(span));
+        }
+
+        /**
+         * Removes versions, so that those before them are the newest again. Unless it takes all, later puts must lie above
+         * the removed ones, and a row of {@code KeptHistory} must have named it since the batch that added the first of those.
+         */
+        void clear(Clearing clearing);
 
         void putSystem(Key key, byte[] value);
 

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Invariants;
 import io.stillframe.storage.memtable.Change;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.run.CopiedSlice;
 import io.stillframe.storage.run.Parcel;
@@ -27,7 +28,7 @@ final class StoreBatch implements Store.Batch {
     /** The effect of the first changes. It catches up only when it is asked, so blind writes never pay for it. */
     private final Map<Key, Version> newest = new HashMap<>();
 
-    private final List<Span> cleared = new ArrayList<>();
+    private final List<Clearing> cleared = new ArrayList<>();
     private int changesIndexed;
 
     StoreBatch(MvccStore store) {
@@ -60,7 +61,10 @@ final class StoreBatch implements Store.Batch {
     @Override
     public Version latest(Key key) {
         Version cached = cachedLatest(key);
-        return cached != null ? cached : store.latest(key);
+        if (cached != null) {
+            return cached;
+        }
+        return cleared.isEmpty() ? store.latest(key) : beneathClears(key);
     }
 
     @Override
@@ -72,18 +76,19 @@ final class StoreBatch implements Store.Batch {
         if (own != null) {
             return own;
         }
-        for (Span span : cleared) {
-            if (span.contains(key)) {
-                return Version.absent(key);
+        for (int i = cleared.size() - 1; i >= 0; i--) {
+            if (cleared.get(i).span().contains(key)) {
+                return cleared.get(i).takesAll() ? Version.absent(key) : null;
             }
         }
         return store.cachedLatest(key);
     }
 
     @Override
-    public void clear(Span span) {
+    public void clear(Clearing clearing) {
+        Span span = clearing.span();
         if (span.endsAfter(span.start())) {
-            add(new Change.Clear(span));
+            add(new Change.Clear(clearing));
         }
     }
 
@@ -118,12 +123,25 @@ final class StoreBatch implements Store.Batch {
         }
     }
 
+    private Version beneathClears(Key key) {
+        long bound = Long.MAX_VALUE;
+        for (Change change : changes.reversed()) {
+            if (change instanceof Change.Clear(Clearing clearing)
+                    && clearing.span().contains(key)) {
+                bound = Math.min(bound, clearing.after());
+            } else if (change instanceof Change.Put(Version own) && own.key().equals(key) && own.timestamp() <= bound) {
+                return own;
+            }
+        }
+        return store.find(key, bound);
+    }
+
     private void index(Change change) {
         if (change instanceof Change.Put(Version version)) {
             newest.put(version.key(), version);
-        } else if (change instanceof Change.Clear(Span span)) {
-            cleared.add(span);
-            newest.keySet().removeIf(span::contains);
+        } else if (change instanceof Change.Clear(Clearing clearing)) {
+            cleared.add(clearing);
+            newest.keySet().removeIf(clearing.span()::contains);
         }
     }
 

@@ -18,7 +18,6 @@ import io.stillframe.storage.memtable.Memtable;
 import io.stillframe.storage.memtable.MemtableView;
 import io.stillframe.storage.memtable.SystemChange;
 import io.stillframe.storage.read.CurrentLayers;
-import io.stillframe.storage.read.DeadSpans;
 import io.stillframe.storage.read.Demand;
 import io.stillframe.storage.read.Layers;
 import io.stillframe.storage.read.PageReader;
@@ -35,14 +34,12 @@ final class StoreSnapshot implements Store.Snapshot {
     private final Layers layers;
     private final long gcThreshold;
     private final Demand demand;
-    private final DeadSpans deadSpans;
     private final StoreSizes sizes;
     private volatile boolean closed;
 
     /** Pins first and reads the threshold afterwards. The other way round, GC could run in between. */
-    StoreSnapshot(CurrentLayers current, GcThreshold threshold, Demand demand, DeadSpans deadSpans, StoreSizes sizes) {
+    StoreSnapshot(CurrentLayers current, GcThreshold threshold, Demand demand, StoreSizes sizes) {
         this.sizes = sizes;
-        this.deadSpans = deadSpans;
         this.demand = demand;
         this.layers = current.pin();
         this.gcThreshold = threshold.get();
@@ -73,7 +70,7 @@ final class StoreSnapshot implements Store.Snapshot {
         if (PageReader.isForeground(selection, limits)) {
             demand.onScan();
         }
-        return PageReader.read(layers(), deadSpans, cursor, end, selection, limits);
+        return PageReader.read(layers(), cursor, end, selection, limits);
     }
 
     @Override

@@ -187,7 +187,7 @@ class ChangeFeedTest extends ClusterFixture {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 1000})
-    void aFeedHasTheVersionsThatACancelledRollbackLeaves(int limit) {
+    void aCancelledRollbackChangesNoVersionAndShowsNothing(int limit) {
         backUpAndDeleteAPrefix(4000);
         cluster.write(keys(101, 200), 10);
         List<Version> before = liveVersions();
@@ -197,11 +197,8 @@ class ChangeFeedTest extends ClusterFixture {
         cluster.ended(rollback);
         consumer.catchUp();
 
-        List<Version> putBack = new ArrayList<>(liveVersions());
-        putBack.removeAll(before);
-        assertThat(putBack).isNotEmpty().allMatch(version -> version.value().length == 10);
-        assertThat(consumer.given).isEqualTo(putBack);
-        KnownIssue.expectedToFail("Expecting empty", () -> assertThat(putBack).isEmpty());
+        assertThat(liveVersions()).isEqualTo(before);
+        assertThat(consumer.given).isEmpty();
     }
 
     @Test

@@ -39,6 +39,7 @@ public final class Messages {
                 combine(tries, KEYS).as(Request.Inquire::new),
                 combine(LONGS, SPANS).as(Request.Fence::new),
                 combine(LONGS, SPANS).as(Request.Discard::new),
+                combine(LONGS, SPANS, LONGS).as(Request.TakeBack::new),
                 combine(SPANS, LONGS, COUNTS, LONGS)
                         .filter((_, _, _, job) -> job != Request.NO_JOB)
                         .as((span, asOf, limit, job) -> new Request.Scan(span, asOf, limit, job, true)),

@@ -4,6 +4,7 @@ import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.storage.row.Clearing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +28,10 @@ final class Model {
 
     void clear(Span span) {
         versions.removeIf(version -> span.contains(version.key()));
+    }
+
+    void clear(Clearing rows) {
+        versions.removeIf(version -> rows.span().contains(version.key()) && version.timestamp() > rows.after());
     }
 
     Version get(Key key, long asOf) {

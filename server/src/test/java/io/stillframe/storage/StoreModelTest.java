@@ -10,6 +10,8 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.storage.compact.KeptHistory;
+import io.stillframe.storage.row.Clearing;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,9 +34,18 @@ class StoreModelTest {
         LongStream.rangeClosed(51, 60).parallel().forEach(seed -> run(TestStore.Kind.ROCKS, seed));
     }
 
+    @Test
+    void alsoWhenLaterVersionsAreTakenBack() {
+        LongStream.rangeClosed(101, 200).parallel().forEach(seed -> run(TestStore.Kind.MEMORY, seed, true));
+    }
+
     private static void run(TestStore.Kind kind, long seed) {
+        run(kind, seed, false);
+    }
+
+    private static void run(TestStore.Kind kind, long seed, boolean takesBack) {
         try (TestStore subject = new TestStore(kind)) {
-            new Story(subject, new SplittableRandom(seed)).play();
+            new Story(subject, new SplittableRandom(seed)).play(takesBack);
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("seed " + seed, e);
         }
@@ -61,8 +72,11 @@ class StoreModelTest {
             this.keyLengthMax = random.nextInt(1, 7);
         }
 
-        void play() {
+        void play(boolean takesBack) {
             for (int step = 0; step < STEPS; step++) {
+                if (takesBack && random.nextInt(6) == 0) {
+                    takeBack(random.nextInt(1, 4));
+                }
                 switch (random.nextInt(23)) {
                     case 0, 1, 2, 3, 4, 5 -> commitBatch();
                     case 14, 15, 16 -> ingestParcel();
@@ -72,6 +86,9 @@ class StoreModelTest {
                     case 13 -> checkSnapshotOutlivesChanges();
                     default -> checkPresent();
                 }
+            }
+            if (takesBack) {
+                takeBack(0);
             }
             subject.collectThrough(now);
             checkPresent();
@@ -121,6 +138,30 @@ class StoreModelTest {
             commit(batch, model);
         }
 
+        /** Clears what the last call has announced, and announces this many other clears. */
+        private void takeBack(int announced) {
+            Model model = history.getLast().copy();
+            Store.Batch batch = subject.store.batch();
+            Version own = new Version(randomKey(), ++now, randomValue());
+            batch.put(own);
+            model.put(own);
+            try (Store.Snapshot snapshot = subject.store.snapshot()) {
+                snapshot.forEachSystem(Span.ofPrefix(KeptHistory.ROWS), (_, row) -> {
+                    KeptHistory.decode(row).forEach(batch::clear);
+                    KeptHistory.decode(row).forEach(model::clear);
+                });
+            }
+            for (Key key : List.of(own.key(), randomKey())) {
+                assertSameVersion(batch.latest(key), model.get(key, Long.MAX_VALUE), subject.store.gcThreshold());
+            }
+            List<Clearing> next = Stream.generate(() -> new Clearing(randomSpan(), now))
+                    .limit(announced)
+                    .toList();
+            batch.putSystem(KeptHistory.ROWS, KeptHistory.encode(next));
+            commit(batch, model);
+            checkPresent();
+        }
+
         private void ingestParcel() {
             Model model = history.getLast().copy();
             now++;
@@ -153,7 +194,7 @@ class StoreModelTest {
             int[] survived = {0};
             try (Store.Snapshot snapshot = subject.store.snapshot()) {
                 snapshot.forEachSystem(
-                        Span.ALL,
+                        Span.ofPrefix(BATCH_NUMBER),
                         (_, value) -> survived[0] = ByteBuffer.wrap(value).getInt());
             }
             assertThat(survived[0]).isGreaterThanOrEqualTo(flushedBatches);

@@ -229,13 +229,21 @@ final class RestoreProcedure implements Procedure {
         run.waitFor("its writes to be undone");
         Fence fence = fences.undoing();
         return fences.raise(fence).thenCompose(_ -> {
-            if (job.order().mode() == RestoreMode.REPLACE) {
-                return fences.dispatch(
-                        new Work.Revert(fence.token(), job.restore().baselineAt()));
+            RestorePlan plan = job.restore();
+            RestoreMode mode = job.order().mode();
+            if (plan.isPristine()) {
+                return fences.walk(fence::discard).thenApply(_ -> true);
             }
-            return job.restore().isPristine()
-                    ? fences.walk(fence::discard).thenApply(_ -> true)
-                    : fences.dispatch(new Work.Erase(fence.token()));
+            if (mode != RestoreMode.FOLLOW
+                    && plan.baseline() != null
+                    && term.cluster().hasReached(Release.V0_7_1)) {
+                return fences.walk(span -> fence.takeBack(span, plan.baselineAt()))
+                        .thenApply(_ -> true);
+            }
+            return fences.dispatch(
+                    mode == RestoreMode.REPLACE
+                            ? new Work.Revert(fence.token(), plan.baselineAt())
+                            : new Work.Erase(fence.token()));
         });
     }
 

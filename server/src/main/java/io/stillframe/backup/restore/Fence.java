@@ -39,6 +39,11 @@ public record Fence(Function<Request, CompletableFuture<Response>> sender, long 
         return send(new Request.Discard(token, span), Response.Done.class).thenApply(done -> rest(span, done));
     }
 
+    public CompletableFuture<Optional<Key>> takeBack(Span span, long after) {
+        return send(new Request.TakeBack(token, span, after), Response.Done.class)
+                .thenApply(done -> rest(span, done));
+    }
+
     public CompletableFuture<Optional<Key>> lift(Span span, long visibleAt) {
         return send(new Request.Unfence(token, span, visibleAt), Response.Done.class)
                 .thenApply(done -> rest(span, done));

@@ -17,9 +17,11 @@ import io.stillframe.raft.Membership;
 import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.hold.Holds;
 import io.stillframe.storage.Store;
+import io.stillframe.storage.row.Clearing;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -55,12 +57,16 @@ final class EntryApplier {
     private @Nullable RangeState born;
     private long timestamp;
 
+    /** What was read for the task before it began, while that still holds. */
+    private Map<Key, Version> fetched;
+
     /** What was last found for the entry in hand. Each look at the cache is a copy, and most writes read one key. */
     private @Nullable Version lastFound;
 
     EntryApplier(ApplyTask task, Store.Batch batch, JournalPage journal, ReplyRoom replies, LongPredicate diskRoom) {
         this.task = task;
         this.state = task.state();
+        this.fetched = task.fetched();
         this.batch = batch;
         this.journal = journal;
         this.replies = replies;
@@ -186,7 +192,7 @@ final class EntryApplier {
     /** The batch comes first, since it holds what this task has changed. */
     private @Nullable Version atHand(Key key) {
         Version cached = batch.cachedLatest(key);
-        return cached != null ? cached : task.fetched().get(key);
+        return cached != null ? cached : fetched.get(key);
     }
 
     /** It waits for the disk only if the cache has dropped the key in the instant since it was found there. */
@@ -245,6 +251,7 @@ final class EntryApplier {
             case LogCommand.Load load -> load(load);
             case LogCommand.Fence fence -> fence(fence.job(), span.intersect(fence.span()));
             case LogCommand.Discard discard -> discard(discard.job(), span.intersect(discard.span()));
+            case LogCommand.TakeBack back -> takeBack(back.job(), span.intersect(back.span()), back.after());
             case LogCommand.Unfence lift ->
                 setFences(fences.lift(lift.job(), span.intersect(lift.span()), lift.visibleAt()));
         };
@@ -340,12 +347,29 @@ final class EntryApplier {
     }
 
     private Response discard(long job, Span part) {
-        if (!FenceToken.undoes(job) || !state.shape.fences().admitLoad(job, part)) {
+        if (!isUndoing(job, part)) {
             return Fences.REFUSAL;
         }
         batch.clear(part);
         effects.addCleared(part);
         return done();
+    }
+
+    private Response takeBack(long job, Span part, long after) {
+        if (!isUndoing(job, part)) {
+            return Fences.REFUSAL;
+        }
+        for (Clearing fenced : state.shape.fences().within(part).tentative()) {
+            Clearing loaded = new Clearing(fenced.span(), Math.max(fenced.after(), after));
+            batch.clear(loaded);
+            effects.addTakenBack(loaded);
+        }
+        fetched = Map.of();
+        return done();
+    }
+
+    private boolean isUndoing(long job, Span part) {
+        return FenceToken.undoes(job) && state.shape.fences().admitLoad(job, part);
     }
 
     private Response setFences(@Nullable Fences fences) {

@@ -35,6 +35,11 @@ public final class FenceToken {
         return token < 0;
     }
 
+    /** A standby that has begun to follow is never taken back, so it need not keep the history since its fence. */
+    static boolean mayBeTakenBack(long token) {
+        return token <= JOB_MASK;
+    }
+
     /** Whether the first is a later token of the same job. */
     static boolean supersedes(long token, long other) {
         return isSameJob(token, other) && !undoes(other) && (undoes(token) || token > other);

@@ -7,6 +7,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.ClosedPeriod.Cause;
+import io.stillframe.storage.row.Clearing;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,14 @@ public final class Fences {
                 .anyMatch(fence -> FenceToken.undoes(fence.job())
                         && fence.hides(asOf, Request.NO_JOB)
                         && fence.span().overlaps(span));
+    }
+
+    /** What has been loaded behind the standing fences, and may yet be taken back. */
+    List<Clearing> tentative() {
+        return fences.stream()
+                .filter(fence -> fence.stands() && FenceToken.mayBeTakenBack(fence.job()))
+                .map(fence -> new Clearing(fence.span(), fence.since()))
+                .toList();
     }
 
     public List<ClosedPeriod> periods() {

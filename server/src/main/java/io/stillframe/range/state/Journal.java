@@ -56,6 +56,7 @@ final class Journal {
 
     private final int writers;
     private final Supplier<Anchors> newAnchors;
+    private final TentativeLoads tentative = new TentativeLoads();
     private long commits;
 
     /** A page's number is the count of bytes in all pages before it. */
@@ -117,12 +118,14 @@ final class Journal {
             case JournalPage.Saved(RangeState state, byte[] encoded) -> {
                 memory.onUsed(state, commits);
                 countHeld(state, state.heldBytes());
+                tentative.onSaved(state, batch);
                 write(state, encoded, batch);
             }
             case JournalPage.Forgotten(RangeState state) -> {
                 memory.forget(state);
                 countHeld(state, 0);
                 unsavedSince.remove(state);
+                tentative.onForgotten(state.shape.id(), batch);
                 batch.deleteSystem(numbered(STATES, state.shape.id()));
             }
         }
@@ -248,6 +251,7 @@ final class Journal {
                     });
             pageNumber += row.length + 1;
         });
+        tentative.recover(store, snapshot, states);
         return states;
     }
 

@@ -158,6 +158,14 @@ public sealed interface LogCommand {
         }
     }
 
+    /** Removes only the versions that such a job has loaded, all of which are later than the timestamp. It has only the tagged form. */
+    record TakeBack(long job, Span span, long after) implements Routed {
+        @Override
+        public Key routingKey() {
+            return span.start();
+        }
+    }
+
     /** Lifts the job's fence for good. */
     record Unfence(long job, Span span, long visibleAt) implements Routed {
         @Override
@@ -202,6 +210,7 @@ public sealed interface LogCommand {
             case Request.Fence(long job, Span span) -> new Fence(job, span);
             case Request.Load(long job, List<Version> rows) -> new Load(job, rows);
             case Request.Discard(long job, Span span) -> new Discard(job, span);
+            case Request.TakeBack(long job, Span span, long after) -> new TakeBack(job, span, after);
             case Request.Unfence(long job, Span span, long visibleAt) -> new Unfence(job, span, visibleAt);
             default -> throw new IllegalArgumentException("reads are not logged");
         };

@@ -49,9 +49,12 @@ public final class Remains {
         return switch (entry.kind()) {
             case EMPTY, MEMBERSHIP -> true;
             case CONTROL -> false;
-            case DATA ->
-                !LogCommand.Ingest.isIn(entry) && !(LogCommand.decode(entry.payload()) instanceof LogCommand.Discard);
+            case DATA -> !LogCommand.Ingest.isIn(entry) && !clears(LogCommand.decode(entry.payload()));
         };
+    }
+
+    private static boolean clears(LogCommand command) {
+        return command instanceof LogCommand.Discard || command instanceof LogCommand.TakeBack;
     }
 
     /** What the replayed entries wrote, in order. */

@@ -8,6 +8,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.hold.Hold;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.run.Parcel;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -85,6 +86,11 @@ final class RunningHash {
 
     void addCleared(Span span) {
         add(CLEARED).add(span.start().bytes()).add(span.end().bytes());
+    }
+
+    void addTakenBack(Clearing loaded) {
+        addCleared(loaded.span());
+        add(loaded.after());
     }
 
     void addIngested(Parcel parcel, long timestamp) {

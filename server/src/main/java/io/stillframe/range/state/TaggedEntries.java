@@ -30,6 +30,7 @@ final class TaggedEntries {
     private static final int SPLIT = 0x27;
     private static final int TAKE_ROLE = 0x28;
     private static final int MERGE = 0x29;
+    private static final int TAKE_BACK = 0x2a;
     static final int PREPARE = 0x30;
     static final int DECIDE = 0x31;
     static final int RESOLVE = 0x32;
@@ -51,6 +52,7 @@ final class TaggedEntries {
     private static final int INDEX_OFFSET = 11;
     private static final int FILE_BYTES = 12;
     private static final int INDEX_CHECKSUM = 13;
+    private static final int AFTER = 14;
 
     // Of a list of rows, and of each row.
     private static final int ROW = 1;
@@ -72,6 +74,8 @@ final class TaggedEntries {
             case LogCommand.OfTransaction step -> TaggedTransactions.encode(step);
             case LogCommand.Fence(long job, Span span) -> encode(FENCE, out -> writeJob(out, job, span));
             case LogCommand.Discard(long job, Span span) -> encode(DISCARD, out -> writeJob(out, job, span));
+            case LogCommand.TakeBack(long job, Span span, long after) ->
+                encode(TAKE_BACK, out -> writeJob(out, job, span).fixed(AFTER, after));
             case LogCommand.Unfence(long job, Span span, long visibleAt) ->
                 encode(UNFENCE, out -> writeJob(out, job, span).fixed(VISIBLE_AT, visibleAt));
             case LogCommand.Load(long job, List<Version> rows) -> encodeLoad(job, rows);
@@ -104,7 +108,7 @@ final class TaggedEntries {
         return switch (kind) {
             case ATTEMPT -> TaggedAttempts.read(in);
             case PREPARE, DECIDE, RESOLVE, RAISE, FORGET, HOLD_SPAN -> TaggedTransactions.read(kind, in);
-            case FENCE, DISCARD, UNFENCE -> readFencing(kind, in);
+            case FENCE, DISCARD, TAKE_BACK, UNFENCE -> readFencing(kind, in);
             case LOAD -> readLoad(in);
             case INGEST -> readIngest(in);
             case SET_ROWS -> new LogCommand.SetRows(readRows(in));
@@ -136,12 +140,14 @@ final class TaggedEntries {
         Key start = Key.EMPTY;
         Key end = Key.EMPTY;
         long visibleAt = 0;
+        long after = 0;
         while (in.next()) {
             switch (in.number()) {
                 case JOB -> job = in.varint();
                 case START -> start = in.key();
                 case END -> end = in.key();
                 case VISIBLE_AT -> visibleAt = in.fixed();
+                case AFTER -> after = in.fixed();
                 default -> in.skip();
             }
         }
@@ -149,6 +155,7 @@ final class TaggedEntries {
         return switch (kind) {
             case FENCE -> new LogCommand.Fence(job, span);
             case DISCARD -> new LogCommand.Discard(job, span);
+            case TAKE_BACK -> new LogCommand.TakeBack(job, span, after);
             default -> new LogCommand.Unfence(job, span, visibleAt);
         };
     }

@@ -4,6 +4,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.Store;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.run.CopiedSlice;
 import io.stillframe.storage.run.Parcel;
 import java.util.ArrayList;
@@ -78,7 +79,7 @@ final class TailBatch implements Store.Batch {
     }
 
     @Override
-    public void clear(Span span) {
+    public void clear(Clearing clearing) {
         throw unsupported();
     }
 

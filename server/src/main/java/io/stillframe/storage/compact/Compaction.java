@@ -100,8 +100,12 @@ final class Compaction {
                     (long) inputs.size() * sizes.blockBytes());
         }
         SegmentWriter writer = catalog.newSegment();
-        GarbageFilter filter =
-                new GarbageFilter(rows, threshold, guard, stored.beneath(inputs.getFirst()), left.start());
+        GarbageFilter filter = new GarbageFilter(
+                rows,
+                new KeptHistory(stored.engine(), threshold),
+                guard,
+                stored.beneath(inputs.getFirst()),
+                left.start());
         Cursor end;
         try {
             end = rewrite(rows, filter, writer);

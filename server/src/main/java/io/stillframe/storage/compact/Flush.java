@@ -36,7 +36,7 @@ final class Flush {
         SystemChange.Effect system = SystemChange.effectOf(table.system());
         return edit -> {
             edit.ingest(table.origin(), table.arrival(), table.parcels().slices());
-            table.clearedSpans().forEach(edit::clear);
+            table.clearings().forEach(edit::clear);
             edit.addRun(table.origin(), table.arrivedBefore(), table.arrival(), slices);
             writeSystem(system, edit.writes());
         };

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  */
 final class GarbageFilter {
     private final MergedRows rows;
-    private final long threshold;
+    private final KeptHistory kept;
     private final ExpiryGuard guard;
     private final Predicate<Key> mayLieBeneath;
     private final Cursor start;
@@ -29,9 +29,9 @@ final class GarbageFilter {
     private long bytesRead;
 
     /** Earlier steps took what comes before {@code start}, which may include versions of its key. */
-    GarbageFilter(MergedRows rows, long threshold, ExpiryGuard guard, Predicate<Key> mayLieBeneath, Cursor start) {
+    GarbageFilter(MergedRows rows, KeptHistory kept, ExpiryGuard guard, Predicate<Key> mayLieBeneath, Cursor start) {
         this.rows = rows;
-        this.threshold = threshold;
+        this.kept = kept;
         this.guard = guard;
         this.mayLieBeneath = mayLieBeneath;
         this.start = start;
@@ -47,8 +47,9 @@ final class GarbageFilter {
 
     /** Takes the present row, or all of its key's that are at or below the threshold. */
     void copyNext(SegmentWriter writer) {
+        long threshold = kept.thresholdAt(rows);
         if (rows.timestamp() <= threshold) {
-            copyNewestOld(writer);
+            copyNewestOld(writer, threshold);
         } else {
             bytesRead += rows.rowBytes();
             writer.add(rows);
@@ -56,7 +57,7 @@ final class GarbageFilter {
         }
     }
 
-    private void copyNewestOld(SegmentWriter writer) {
+    private void copyNewestOld(SegmentWriter writer, long threshold) {
         long key = rows.keyNumber();
         while (rows.hasRow() && rows.keyNumber() == key && rows.timestamp() <= threshold) {
             RowSource row = rows.whole();

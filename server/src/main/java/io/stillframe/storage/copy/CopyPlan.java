@@ -73,8 +73,8 @@ final class CopyPlan {
     /** Whether no memtable has cleared some of the runs' rows. */
     private boolean runsStandAlone() {
         return layers.recent().stream()
-                .flatMap(table -> table.clearedSpans().stream())
-                .noneMatch(interval.span()::overlaps);
+                .flatMap(table -> table.clearings().stream())
+                .noneMatch(cleared -> cleared.span().overlaps(interval.span()));
     }
 
     /** Adds the lower layer, unless it would be too small for a file, and gives the number of its runs. */
@@ -121,7 +121,8 @@ final class CopyPlan {
     }
 
     private boolean isWorthShipping(Slice slice) {
-        return slice.bytes() >= fileBytesMin
+        return !slice.hasCeiling()
+                && slice.bytes() >= fileBytesMin
                 && slice.bytes()
                         >= SHIPPED_SHARE_MIN * slice.segment().summary().rowBytes();
     }

@@ -35,7 +35,7 @@ public final class LatestVersions {
     /** Null unless the memtables or the cache have it. Never waits. */
     public @Nullable Version findCached(Key key) {
         Layers layers = current.layers();
-        return layers.hasRecentParcelAt(key) ? null : inMemory(layers, key, Row.hash(key));
+        return layers.bypassesCache(key) ? null : inMemory(layers, key, Row.hash(key));
     }
 
     Get begin(Key key) {
@@ -67,7 +67,7 @@ public final class LatestVersions {
         @Nullable
         Version advance() {
             if (lookup == null) {
-                if (layers.hasRecentParcelAt(key)) {
+                if (layers.bypassesCache(key)) {
                     return null;
                 }
                 Version version = inMemory(layers, key, hash);
@@ -80,7 +80,7 @@ public final class LatestVersions {
             return lookup.advance() ? finishLookup(lookup) : null;
         }
 
-        /** Has the queue read what it lacks, for {@link #supply}. An unflushed parcel is declined. */
+        /** Has the queue read what it lacks, for {@link #supply}. A key of an unflushed parcel or clear is declined. */
         void readThrough(ReadQueue queue, AsyncReader.Receiver receiver) {
             if (lookup == null || lookup.advance()) {
                 receiver.onDeclined();

@@ -3,13 +3,14 @@ package io.stillframe.storage.memtable;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.storage.row.Clearing;
 import org.jspecify.annotations.Nullable;
 
 /** One change in a batch. */
 public sealed interface Change {
     record Put(Version version) implements Change {}
 
-    record Clear(Span span) implements Change {}
+    record Clear(Clearing clearing) implements Change {}
 
     record RaiseThreshold(long threshold) implements Change {}
 

@@ -43,7 +43,9 @@ final class MemtableRows extends RowSource {
         if (next < addresses.length
                 && isRepeatedIn(arena.data(addresses[next]), Arena.offset(addresses[next]), bound)) {
             moveBeyond(new Cursor(key(), bound));
-            index--;
+            do {
+                index--;
+            } while (recent.isCleared(addresses[index]));
             settle();
         }
         return 0;
@@ -69,7 +71,8 @@ final class MemtableRows extends RowSource {
     private boolean isAfter(int address, Cursor position) {
         byte[] data = arena.data(address);
         int at = Arena.offset(address);
-        return Row.isAfter(data, at, position) && !(recent.isCleared(address) && Row.hasKey(data, at, position.key()));
+        return Row.isAfter(data, at, position)
+                && !(recent.isClearedWithItsKey(address) && Row.hasKey(data, at, position.key()));
     }
 
     private void settle() {

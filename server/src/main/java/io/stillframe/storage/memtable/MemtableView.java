@@ -5,6 +5,7 @@ import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.row.RowSource;
@@ -36,8 +37,8 @@ public record MemtableView(
         Run.Origin origin) {
     private static final int SAMPLES_MAX = 1024;
 
-    /** Hides the span in all older layers, and in this table's rows up to the address. */
-    public record Clear(Span span, int throughAddress) {}
+    /** Hides the rows in all older layers, and in this table up to the address. */
+    public record Clear(Clearing rows, int throughAddress) {}
 
     /** How many rows, clears and parcels the store has taken since it was opened, up to the last one here. */
     public long arrival() {
@@ -64,39 +65,68 @@ public record MemtableView(
     /** Whether a clear or a parcel may have changed the key. */
     public boolean changesSpanOf(Key key) {
         return parcels.covers(key)
-                || clears.stream().anyMatch(clear -> clear.span().contains(key));
+                || clears.stream().anyMatch(clear -> clear.rows().span().contains(key));
     }
 
-    /** The key's newest version at or before the timestamp, or null if only older layers can tell. */
+    /** Older layers' versions of the key count only up to this timestamp. */
+    public long ceilingOf(Key key) {
+        long ceiling = Long.MAX_VALUE;
+        for (int i = 0; i < clears.size(); i++) {
+            Clearing cleared = clears.get(i).rows();
+            ceiling = cleared.span().contains(key) ? Math.min(ceiling, cleared.after()) : ceiling;
+        }
+        return ceiling;
+    }
+
+    /** Whether a parcel, or a clear that leaves older versions, may have changed which stored version of the key is its newest. */
+    public boolean outdatesCacheOf(Key key) {
+        long ceiling = ceilingOf(key);
+        return parcels.covers(key) || (ceiling > 0 && ceiling < Long.MAX_VALUE);
+    }
+
+    /** The key's newest version at or before the timestamp, or null if only older layers can tell, up to {@link #ceilingOf}. */
     public @Nullable Version find(Key key, long hash, long asOf) {
         int address = asOf < oldest ? Memtable.NONE : table.find(key, hash, lastAddress, asOf);
-        for (int i = 0; i < clears.size(); i++) {
-            if (address <= clears.get(i).throughAddress()
-                    && clears.get(i).span().contains(key)) {
-                return Version.absent(key);
+        long bound = asOf;
+        for (int i = clears.size() - 1; i >= 0; i--) {
+            Clearing cleared = clears.get(i).rows();
+            if (address <= clears.get(i).throughAddress() && cleared.span().contains(key)) {
+                if (cleared.takesAll()) {
+                    return Version.absent(key);
+                }
+                bound = Math.min(bound, cleared.after());
+                address = table.find(key, hash, address, bound);
             }
         }
         if (address != Memtable.NONE) {
             return Row.version(table.arena().data(address), Arena.offset(address), key);
         }
-        return parcels.slices().isEmpty() ? null : parcels.find(new Cursor(key, asOf), hash);
+        return parcels.slices().isEmpty() ? null : parcels.find(new Cursor(key, bound), hash);
     }
 
     boolean isCleared(int address) {
+        return isCleared(address, false);
+    }
+
+    /** Whether the row was cleared with all its key's versions, so that later rows may have lower timestamps. */
+    boolean isClearedWithItsKey(int address) {
+        return isCleared(address, true);
+    }
+
+    private boolean isCleared(int address, boolean withItsKey) {
         for (int i = 0; i < clears.size(); i++) {
+            Clearing cleared = clears.get(i).rows();
             if (address <= clears.get(i).throughAddress()
-                    && Row.isWithin(
-                            table.arena().data(address),
-                            Arena.offset(address),
-                            clears.get(i).span())) {
+                    && (!withItsKey || cleared.takesAll())
+                    && cleared.takes(table.arena().data(address), Arena.offset(address))) {
                 return true;
             }
         }
         return false;
     }
 
-    public List<Span> clearedSpans() {
-        return clears.stream().map(Clear::span).toList();
+    public List<Clearing> clearings() {
+        return clears.stream().map(Clear::rows).toList();
     }
 
     /** Its rows, in the interval that the function gives for those up to each arrival. */

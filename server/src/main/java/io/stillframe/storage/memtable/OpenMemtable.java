@@ -3,6 +3,7 @@ package io.stillframe.storage.memtable;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.run.Run;
 import io.stillframe.storage.run.Slice;
@@ -62,15 +63,15 @@ public final class OpenMemtable {
             }
         }
         return !parcels.overlapping(parcel.interval()).isEmpty()
-                || clears.stream().anyMatch(clear -> clear.span().overlaps(span));
+                || clears.stream().anyMatch(clear -> clear.rows().span().overlaps(span));
     }
 
     public void ingest(Slice parcel) {
         parcels = parcels.with(parcel);
     }
 
-    public void clear(Span span) {
-        clears = Stream.concat(clears.stream(), Stream.of(new MemtableView.Clear(span, lastAddress())))
+    public void clear(Clearing rows) {
+        clears = Stream.concat(clears.stream(), Stream.of(new MemtableView.Clear(rows, lastAddress())))
                 .toList();
     }
 

@@ -1,11 +1,11 @@
 package io.stillframe.storage.read;
 
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.memtable.Change;
 import io.stillframe.storage.memtable.FreezePolicy;
 import io.stillframe.storage.memtable.MemtableView;
 import io.stillframe.storage.memtable.OpenMemtable;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.run.GcThreshold;
 import io.stillframe.storage.run.Run;
 import io.stillframe.storage.run.Slice;
@@ -33,7 +33,7 @@ public final class CurrentLayers {
         this.tableBytes = tableBytes;
         this.policy = policy;
         this.threshold = threshold;
-        this.layers = new Layers(open.present(), List.of(), stored);
+        this.layers = new Layers(open.present(), List.of(), stored, new DeadSpans());
     }
 
     /** Only the memtables of these may be read. */
@@ -58,15 +58,19 @@ public final class CurrentLayers {
     public synchronized boolean commit(List<Change> changes, List<Slice> ingested, long newestTimestamp) {
         boolean froze = makeWay(Math.max(now, newestTimestamp), ingested);
         ingested.forEach(open::ingest);
+        DeadSpans deadSpans = layers.deadSpans();
         for (Change change : changes) {
             switch (change) {
                 case Change.Put(Version version) -> open.put(version);
-                case Change.Clear(Span span) -> open.clear(span);
+                case Change.Clear(Clearing clearing) -> {
+                    open.clear(clearing);
+                    deadSpans = clearing.takesAll() ? deadSpans : new DeadSpans();
+                }
                 case Change.ToSystem toSystem -> open.change(toSystem);
                 case Change.RaiseThreshold(long raised) -> threshold.raise(raised);
             }
         }
-        layers = new Layers(open.present(), layers.frozen(), layers.stored());
+        layers = new Layers(open.present(), layers.frozen(), layers.stored(), deadSpans);
         return froze;
     }
 
@@ -82,7 +86,11 @@ public final class CurrentLayers {
     /** Replaces what is stored, which now includes this many of the oldest frozen tables. */
     public synchronized void install(Stored stored, int tablesFlushed) {
         List<MemtableView> frozen = layers.frozen();
-        layers = new Layers(layers.open(), List.copyOf(frozen.subList(0, frozen.size() - tablesFlushed)), stored);
+        layers = new Layers(
+                layers.open(),
+                List.copyOf(frozen.subList(0, frozen.size() - tablesFlushed)),
+                stored,
+                layers.deadSpans());
     }
 
     private boolean makeWay(long batchTime, List<Slice> ingested) {
@@ -105,6 +113,6 @@ public final class CurrentLayers {
         List<MemtableView> frozen = Stream.concat(Stream.of(layers.open()), layers.frozen().stream())
                 .toList();
         open = open.successor();
-        layers = new Layers(open.present(), frozen, layers.stored());
+        layers = new Layers(open.present(), frozen, layers.stored(), layers.deadSpans());
     }
 }

@@ -4,6 +4,7 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.row.RowSource;
@@ -22,7 +23,7 @@ final class FallingKeys {
     private static final int KEPT_ROW_BYTES_MAX = 16 << 10;
 
     private final Stretches layer;
-    private final List<Span> cleared;
+    private final List<Clearing> cleared;
     private final long asOf;
 
     /** What is left of the present stretch, in key order. */
@@ -37,8 +38,8 @@ final class FallingKeys {
             int scannedBytes,
             @Nullable Version version) {}
 
-    /** The layer's rows in the cleared spans are left out. */
-    FallingKeys(Stretches layer, List<Span> cleared, Span span, long asOf) {
+    /** The layer's cleared rows are left out. */
+    FallingKeys(Stretches layer, List<Clearing> cleared, Span span, long asOf) {
         this.layer = layer;
         this.cleared = List.copyOf(cleared);
         this.left = Interval.of(span);
@@ -112,8 +113,9 @@ final class FallingKeys {
         if (hasKey()) {
             left = left.upTo(Cursor.at(found.getFirst().key()));
         }
-        for (Span span : cleared) {
-            left = span.contains(left.end().key()) ? left.upTo(Cursor.at(span.start())) : left;
+        for (Clearing clearing : cleared) {
+            Span span = clearing.span();
+            left = clearing.takesAll() && span.contains(left.end().key()) ? left.upTo(Cursor.at(span.start())) : left;
         }
     }
 }

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.memtable.MemtableView;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.MergedRows;
 import io.stillframe.storage.row.Row;
@@ -27,18 +28,20 @@ import org.jspecify.annotations.Nullable;
  * Invariant: a key's later version is never in an older layer, so the first layer that has one answers.
  *
  * @param frozen newest first
+ * @param deadSpans shared with later states, until a clear may bring deleted keys back
  */
-public record Layers(MemtableView open, List<MemtableView> frozen, Stored stored) implements AutoCloseable {
-    /** If so, {@link #findRecent} may wait for the disk, and the cache of latest values may be out of date. */
-    public boolean hasRecentParcelAt(Key key) {
-        boolean found = open.parcels().covers(key);
+public record Layers(MemtableView open, List<MemtableView> frozen, Stored stored, DeadSpans deadSpans)
+        implements AutoCloseable {
+    /** If so, only {@link #find} knows the key's newest version, and it may wait for the disk. */
+    public boolean bypassesCache(Key key) {
+        boolean found = open.outdatesCacheOf(key);
         for (int i = 0; !found && i < frozen.size(); i++) {
-            found = frozen.get(i).parcels().covers(key);
+            found = frozen.get(i).outdatesCacheOf(key);
         }
         return found;
     }
 
-    /** Null if the memtables, and the parcels beneath them, do not decide it. */
+    /** Null if the memtables do not decide it. Not for a key that {@link #bypassesCache}. */
     public @Nullable Version findRecent(Key key, long hash, long asOf) {
         Version version = open.find(key, hash, asOf);
         for (int i = 0; version == null && i < frozen.size(); i++) {
@@ -49,8 +52,13 @@ public record Layers(MemtableView open, List<MemtableView> frozen, Stored stored
 
     public Version find(Key key, long asOf) {
         long hash = Row.hash(key);
-        Version recent = findRecent(key, hash, asOf);
-        return recent != null ? recent : stored.find(key, hash, asOf);
+        Version version = open.find(key, hash, asOf);
+        long bound = Math.min(asOf, open.ceilingOf(key));
+        for (int i = 0; version == null && i < frozen.size(); i++) {
+            version = frozen.get(i).find(key, hash, bound);
+            bound = Math.min(bound, frozen.get(i).ceilingOf(key));
+        }
+        return version != null ? version : stored.find(key, hash, bound);
     }
 
     /** Every row that the selection needs, and perhaps others. */
@@ -71,10 +79,10 @@ public record Layers(MemtableView open, List<MemtableView> frozen, Stored stored
     private MergedRows rowsFrom(int firstRun, LongFunction<Interval> intervals, Selection selection, Access access) {
         List<Run> runs = stored.runs().subList(firstRun, stored.runs().size());
         List<RowSource> sources = new ArrayList<>();
-        List<Span> cleared = new ArrayList<>();
+        List<Clearing> cleared = new ArrayList<>();
         for (MemtableView recent : recent()) {
             recent.sources(intervals, selection).forEach(source -> sources.add(UnclearedRows.of(source, cleared)));
-            cleared.addAll(recent.clearedSpans());
+            cleared.addAll(recent.clearings());
             if (!recent.parcels().slices().isEmpty()) {
                 Interval interval = intervals.apply(recent.arrival());
                 sources.add(UnclearedRows.of(new RunRows(recent.parcels(), interval, selection, access), cleared));
@@ -92,11 +100,11 @@ public record Layers(MemtableView open, List<MemtableView> frozen, Stored stored
     /** Each layer's keys in the span, for a selection of one moment's state. */
     List<FallingKeys> fallingKeys(Span span, Selection state, Access access) {
         List<FallingKeys> sources = new ArrayList<>();
-        List<Span> cleared = new ArrayList<>();
+        List<Clearing> cleared = new ArrayList<>();
         Consumer<Stretches> add = layer -> sources.add(new FallingKeys(layer, cleared, span, state.to()));
         for (MemtableView recent : recent()) {
             recent.stretches(state).forEach(add);
-            cleared.addAll(recent.clearedSpans());
+            cleared.addAll(recent.clearings());
             add.accept(new RunStretches(recent.parcels(), state, access));
         }
         stored.runs().forEach(run -> add.accept(new RunStretches(run, state, access)));

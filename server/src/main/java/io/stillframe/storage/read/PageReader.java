@@ -63,22 +63,20 @@ public final class PageReader {
                 && limits.versions() <= FOREGROUND_VERSIONS_MAX;
     }
 
-    public static Page read(
-            Layers layers, DeadSpans deadSpans, Cursor cursor, Key end, Selection selection, PageLimits limits) {
+    public static Page read(Layers layers, Cursor cursor, Key end, Selection selection, PageLimits limits) {
         Interval interval = Interval.of(new Span(cursor.key(), end)).after(cursor);
         if (isForeground(selection, limits) && cursor.afterTimestamp() == 0) {
-            return readPastDeadSpan(layers, deadSpans, interval, selection, limits);
+            return readPastDeadSpan(layers, interval, selection, limits);
         }
         try (MergedRows rows = layers.rows(interval, selection, Access.BULK)) {
             return new PageReader(rows, selection, limits).read();
         }
     }
 
-    private static Page readPastDeadSpan(
-            Layers layers, DeadSpans deadSpans, Interval interval, Selection selection, PageLimits limits) {
+    private static Page readPastDeadSpan(Layers layers, Interval interval, Selection selection, PageLimits limits) {
         Key start = interval.start().key();
         long seen = layers.generation();
-        DeadSpans.Note note = deadSpans.find(start, seen, selection.to());
+        DeadSpans.Note note = layers.deadSpans().find(start, seen, selection.to());
         LongFunction<Interval> intervals = note == null ? _ -> interval : arrival -> note.unsettled(interval, arrival);
         try (MergedRows rows = layers.rows(intervals, selection, Access.REQUEST)) {
             PageReader scan = new PageReader(rows, selection, limits);
@@ -88,7 +86,7 @@ public final class PageReader {
             if ((note != null || filledWithDead || scan.leadingDeadKeys >= DEAD_KEYS_MIN) && start.isBefore(end)) {
                 long lastChange = Math.max(layers.newest(), scan.lastExpiry);
                 long asOf = Math.min(selection.to(), Math.max(lastChange, note == null ? 0 : note.asOf()));
-                deadSpans.add(new DeadSpans.Note(start, end, layers.arrivalUpTo(asOf), seen, asOf));
+                layers.deadSpans().add(new DeadSpans.Note(start, end, layers.arrivalUpTo(asOf), seen, asOf));
             }
             return page;
         }

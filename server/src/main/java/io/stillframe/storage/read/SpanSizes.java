@@ -32,8 +32,8 @@ public final class SpanSizes {
                 .mapToLong(table -> table.estimateBytes(span))
                 .sum();
         boolean cleared = layers.recent().stream()
-                .flatMap(table -> table.clearedSpans().stream())
-                .anyMatch(gone -> gone.contains(span));
+                .flatMap(table -> table.clearings().stream())
+                .anyMatch(gone -> gone.takesAll() && gone.span().contains(span));
         return cleared ? recent : recent + storedBytes(span);
     }
 

@@ -1,22 +1,21 @@
 package io.stillframe.storage.row;
 
 import io.stillframe.mvcc.Cursor;
-import io.stillframe.protocol.Span;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A source without the spans that were cleared after it was written. */
+/** A source without the rows that were cleared after it was written. */
 public final class UnclearedRows extends RowSource {
     private final RowSource source;
-    private final List<Span> cleared;
+    private final List<Clearing> cleared;
 
-    private UnclearedRows(RowSource source, List<Span> cleared) {
+    private UnclearedRows(RowSource source, List<Clearing> cleared) {
         this.source = source;
         this.cleared = cleared;
         settle();
     }
 
-    public static RowSource of(RowSource source, List<Span> cleared) {
+    public static RowSource of(RowSource source, List<Clearing> cleared) {
         return cleared.isEmpty() ? source : new UnclearedRows(source, List.copyOf(cleared));
     }
 
@@ -34,7 +33,13 @@ public final class UnclearedRows extends RowSource {
 
     @Override
     public long skipOverwritten(long bound) {
-        long passedBytes = source.skipOverwritten(bound);
+        long kept = bound;
+        for (Clearing clearing : cleared) {
+            if (clearing.after() < kept && Row.isWithin(data(), at(), clearing.span())) {
+                kept = clearing.after();
+            }
+        }
+        long passedBytes = source.skipOverwritten(kept);
         landOn(source);
         return passedBytes;
     }
@@ -50,16 +55,20 @@ public final class UnclearedRows extends RowSource {
     }
 
     private void settle() {
-        for (Span span = hidingSpan(); span != null; span = hidingSpan()) {
-            source.skipTo(Interval.of(span).end());
+        for (Clearing hiding = hiding(); hiding != null; hiding = hiding()) {
+            if (hiding.takesAll()) {
+                source.skipTo(Interval.of(hiding.span()).end());
+            } else {
+                source.next();
+            }
         }
         landOn(source);
     }
 
-    private @Nullable Span hidingSpan() {
-        for (Span span : cleared) {
-            if (source.hasRow() && Row.isWithin(source.data(), source.at(), span)) {
-                return span;
+    private @Nullable Clearing hiding() {
+        for (Clearing clearing : cleared) {
+            if (source.hasRow() && clearing.takes(source.data(), source.at())) {
+                return clearing;
             }
         }
         return null;

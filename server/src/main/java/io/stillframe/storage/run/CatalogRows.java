@@ -35,6 +35,10 @@ final class CatalogRows {
         write(row, slice.interval().start());
         write(row, slice.interval().end());
         slice.segment().summary().write(row);
+        if (slice.hasCeiling()) {
+            row.writeLong(slice.ceiling());
+            StoreFormat.noteCeiling(writes);
+        }
         writes.put(Table.SYSTEM, rowOf(slice), row.toBytes());
     }
 
@@ -70,7 +74,7 @@ final class CatalogRows {
                 long bytes = in.readVarint();
                 Interval interval = new Interval(readCursor(in), readCursor(in));
                 Segment segment = segments.computeIfAbsent(Segment.Summary.read(in), read -> new Segment(read, owner));
-                run.add(new Slice(segment, interval, bytes));
+                run.add(new Slice(segment, interval, bytes, in.hasMore() ? in.readLong() : Slice.NO_CEILING));
             }
         }
         return byRun;

@@ -1,7 +1,7 @@
 package io.stillframe.storage.run;
 
-import io.stillframe.protocol.Span;
 import io.stillframe.storage.base.Engine;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Interval;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,9 +59,21 @@ public final class Edit {
         addRun(origin, arrived, overlapping);
     }
 
-    public void clear(Span span) {
+    public void clear(Clearing clearing) {
+        Interval interval = Interval.of(clearing.span());
+        long after = clearing.after();
         for (int index = 0; index < runs.size(); index++) {
-            replace(index, Interval.of(span), List.of());
+            List<Slice> slices = runs.get(index).overlapping(interval);
+            if (slices.stream().anyMatch(slice -> slice.newest() > after)) {
+                List<Slice> kept = slices.stream()
+                        .filter(slice -> !clearing.takesAll() && slice.segment().oldest() <= after)
+                        .map(slice -> slice.part(interval))
+                        .map(part -> part.newest() > after
+                                ? new Slice(part.segment(), part.interval(), part.bytes(), after)
+                                : part)
+                        .toList();
+                replace(index, interval, kept);
+            }
         }
     }
 

@@ -40,7 +40,7 @@ public final class Lookup {
     /** Whether that slice may still have an answer. */
     private boolean isInSlice;
 
-    /** The target, or the slice's end if that comes first. */
+    /** The target, or the slice's end or ceiling if that comes first. */
     private Cursor position;
 
     private @Nullable IndexPage page;
@@ -197,7 +197,13 @@ public final class Lookup {
             case Page read -> page = read.segment().index().keepPage(read.number(), stored, filterBits[runNumber]);
             case Block block -> {
                 found = lastVersionIn(reader.rows(block.page(), block.number(), stored, 0));
-                isInSlice = false;
+                // A ceiling is rare, so it is looked at only once a row has been found.
+                isInSlice = found != null && found.timestamp() > slice().ceiling();
+                if (isInSlice) {
+                    position = new Cursor(target.key(), slice().ceiling());
+                    page = null;
+                    found = null;
+                }
             }
         }
         missing = null;

@@ -2,9 +2,12 @@ package io.stillframe.storage.run;
 
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Selection;
+import io.stillframe.protocol.Span;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.row.MergedRows;
 import io.stillframe.storage.row.RowSource;
+import io.stillframe.storage.row.UnclearedRows;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +21,7 @@ public final class RunRows extends RowSource {
     private Interval left;
     private int index;
     private boolean atStartOfSlice;
-    private @Nullable SegmentRows rows;
+    private @Nullable RowSource rows;
 
     public RunRows(Run run, Interval interval, Selection selection, Access access) {
         this.access = access;
@@ -52,7 +55,7 @@ public final class RunRows extends RowSource {
 
     @Override
     public void next() {
-        SegmentRows present = Objects.requireNonNull(rows);
+        RowSource present = Objects.requireNonNull(rows);
         atStartOfSlice = false;
         present.next();
         landOn(present);
@@ -107,6 +110,9 @@ public final class RunRows extends RowSource {
             }
             if (selection.mayUse(segment.oldest(), segment.newest())) {
                 rows = new SegmentRows(segment, part, selection, access);
+                if (slice().hasCeiling()) {
+                    rows = UnclearedRows.of(rows, List.of(new Clearing(Span.ALL, slice().ceiling())));
+                }
                 if (rows.hasRow()) {
                     atStartOfSlice = part.start().equals(slice().interval().start());
                     landOn(rows);

@@ -20,7 +20,7 @@ final class SegmentUse {
     /** Past states, oldest first, each with the segments that it was the last to use. */
     private final Deque<Retired> retired = new ArrayDeque<>();
 
-    private record Share(int slices, long bytes) {}
+    private record Share(int slices, long bytes, int ceilings) {}
 
     private record Retired(Stored state, List<Segment> unused) {}
 
@@ -28,19 +28,19 @@ final class SegmentUse {
         return shares.keySet();
     }
 
-    /** Those of whose file most is no longer used. */
+    /** Those of whose file most is no longer used, or that have cleared rows among those in use. */
     Set<Segment> sparse() {
         return sparse;
     }
 
     void add(Slice slice) {
-        change(slice.segment(), 1, slice.bytes());
+        change(slice, 1);
     }
 
     void remove(List<Slice> slices, Stored lastUser) {
         List<Segment> unused = new ArrayList<>();
         for (Slice slice : slices) {
-            change(slice.segment(), -1, -slice.bytes());
+            change(slice, -1);
             if (!shares.containsKey(slice.segment())) {
                 unused.add(slice.segment());
             }
@@ -64,9 +64,13 @@ final class SegmentUse {
         return retired.stream().anyMatch(past -> !past.unused().isEmpty());
     }
 
-    private void change(Segment segment, int slices, long bytes) {
-        Share old = shares.getOrDefault(segment, new Share(0, 0));
-        Share share = new Share(old.slices() + slices, old.bytes() + bytes);
+    private void change(Slice slice, int sign) {
+        Segment segment = slice.segment();
+        Share old = shares.getOrDefault(segment, new Share(0, 0, 0));
+        Share share = new Share(
+                old.slices() + sign,
+                old.bytes() + sign * slice.bytes(),
+                old.ceilings() + (slice.hasCeiling() ? sign : 0));
         long freed = segment.summary().rowBytes() - share.bytes();
         sparse.remove(segment);
         if (share.slices() == 0) {
@@ -74,7 +78,7 @@ final class SegmentUse {
             return;
         }
         shares.put(segment, share);
-        if (freed > Math.max(share.bytes(), FREED_BYTES_MIN)) {
+        if (share.ceilings() > 0 || freed > Math.max(share.bytes(), FREED_BYTES_MIN)) {
             sparse.add(segment);
         }
     }

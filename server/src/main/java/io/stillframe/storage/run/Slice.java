@@ -9,8 +9,24 @@ import io.stillframe.storage.row.Interval;
  * touching a file.
  *
  * @param bytes about how many its rows take before compression
+ * @param ceiling rows with a later timestamp have been cleared
  */
-public record Slice(Segment segment, Interval interval, long bytes) {
+public record Slice(Segment segment, Interval interval, long bytes, long ceiling) {
+    static final long NO_CEILING = Long.MAX_VALUE;
+
+    public Slice(Segment segment, Interval interval, long bytes) {
+        this(segment, interval, bytes, NO_CEILING);
+    }
+
+    public boolean hasCeiling() {
+        return ceiling != NO_CEILING;
+    }
+
+    /** No row has a higher timestamp. */
+    long newest() {
+        return Math.min(segment.newest(), ceiling);
+    }
+
     /** The part of this within the other interval, which must overlap it. */
     public Slice part(Interval other) {
         Interval common = interval.intersect(other);
@@ -18,7 +34,7 @@ public record Slice(Segment segment, Interval interval, long bytes) {
             return this;
         }
         return new Slice(
-                segment, common, Math.min(bytesWithin(common), segment.summary().rowBytes() - 1L));
+                segment, common, Math.min(bytesWithin(common), segment.summary().rowBytes() - 1L), ceiling);
     }
 
     /** A clear must get past a damaged index, since that is how the store gets rid of one. */
@@ -31,7 +47,7 @@ public record Slice(Segment segment, Interval interval, long bytes) {
     }
 
     public boolean isWholeSegment() {
-        return bytes == segment.summary().rowBytes();
+        return !hasCeiling() && bytes == segment.summary().rowBytes();
     }
 
     /** The position before the block that lies this share of the way through. */

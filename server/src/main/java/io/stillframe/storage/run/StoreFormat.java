@@ -13,12 +13,14 @@ import java.util.Arrays;
  * 3, 4  up to 0.3.0: the oldest versions lie in RocksDB, and segments have one large index. 4 may list parcels
  * 5     up to 0.6.0: only segments with index pages are written, but parts in format 3 or 4 may be left
  * 6     no such part is left, and a row may have a deadline
+ * 7     a slice may have a ceiling. A store gets this number with its first one, so 0.7.0 opens it until then
  * </pre>
  */
 public final class StoreFormat {
     private static final byte[] ROW = EngineRows.bookkeeping("format");
     private static final byte OLDEST = 3;
     private static final byte PRESENT = 6;
+    private static final byte WITH_CEILINGS = 7;
 
     private StoreFormat() {}
 
@@ -33,7 +35,7 @@ public final class StoreFormat {
             markPresent(engine);
             return PRESENT;
         }
-        if (format.length != 1 || format[0] < OLDEST || format[0] > PRESENT) {
+        if (format.length != 1 || format[0] < OLDEST || format[0] > WITH_CEILINGS) {
             throw new IllegalStateException("The store has format " + Arrays.toString(format)
                     + ", which this release cannot read. Start the node with the release that wrote it.");
         }
@@ -51,6 +53,10 @@ public final class StoreFormat {
             }
             markPresent(engine);
         }
+    }
+
+    static void noteCeiling(Engine.Writes writes) {
+        writes.put(Table.SYSTEM, ROW, new byte[] {WITH_CEILINGS});
     }
 
     private static void markPresent(Engine engine) {
