@@ -66,6 +66,9 @@ class StoreModelTest {
         private int flushedBatches;
         private long now = 1000;
 
+        /** Later puts must lie above the versions that were taken back. */
+        private long takenBackAt;
+
         Story(TestStore subject, SplittableRandom random) {
             this.subject = subject;
             this.random = random;
@@ -130,7 +133,9 @@ class StoreModelTest {
                     assertSameVersion(batch.latest(key), previous, subject.store.gcThreshold());
                 }
                 now++;
-                long timestamp = random.nextInt(4) == 0 ? random.nextLong(previous.timestamp(), now) + 1 : now;
+                long timestamp = random.nextInt(4) == 0
+                        ? random.nextLong(Math.max(previous.timestamp(), takenBackAt), now) + 1
+                        : now;
                 Version version = new Version(key, timestamp, randomValue());
                 batch.put(version);
                 model.put(version);
@@ -143,6 +148,7 @@ class StoreModelTest {
             Model model = history.getLast().copy();
             Store.Batch batch = subject.store.batch();
             Version own = new Version(randomKey(), ++now, randomValue());
+            takenBackAt = now;
             batch.put(own);
             model.put(own);
             try (Store.Snapshot snapshot = subject.store.snapshot()) {
