@@ -37,6 +37,20 @@ class UndoingTest extends ClusterFixture {
         KnownIssue.expectedToFail("but was: running", () -> assertThat(state).isEqualTo(JobState.CANCELLED));
     }
 
+    @Test
+    void aCancelledRollbackIsInNoBackup() {
+        cluster.load(200, 400);
+        long first = cluster.completed(cluster.startFull()).asOf();
+        cluster.load(200, 1);
+        cluster.set("restore.rate", "1KiB");
+        JobInfo job = cluster.until(cluster.startReplace(first, "key/"), shown -> shown.doneBytes() > 0);
+        assertExact(cluster.completed(cluster.startIncremental()));
+        cluster.ended(cluster.call(new JobCalls.CancelJob(job.job())));
+
+        assertThat(cluster.completed(cluster.startIncremental()).versions()).isZero();
+        assertExact(cluster.completed(cluster.startFull()));
+    }
+
     private JobState cancelRollbackOn(DiskUse disk) {
         cluster.load(200, 400);
         cluster.completed(cluster.startFull());

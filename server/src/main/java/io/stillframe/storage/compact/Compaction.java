@@ -84,7 +84,7 @@ final class Compaction {
     }
 
     /** Writes the next step's segment, if it needs one. The state must be pinned. */
-    Step prepare(Stored stored, long threshold, ExpiryGuard guard) {
+    Step prepare(Stored stored, KeptHistory kept, ExpiryGuard guard) {
         List<Run> inputs = stored.runs().stream().filter(this::uses).toList();
         MergedRows rows = RunRows.merged(inputs, left);
         if (!rows.hasRow()) {
@@ -100,12 +100,7 @@ final class Compaction {
                     (long) inputs.size() * sizes.blockBytes());
         }
         SegmentWriter writer = catalog.newSegment();
-        GarbageFilter filter = new GarbageFilter(
-                rows,
-                new KeptHistory(stored.engine(), threshold),
-                guard,
-                stored.beneath(inputs.getFirst()),
-                left.start());
+        GarbageFilter filter = new GarbageFilter(rows, kept, guard, stored.beneath(inputs.getFirst()), left.start());
         Cursor end;
         try {
             end = rewrite(rows, filter, writer);

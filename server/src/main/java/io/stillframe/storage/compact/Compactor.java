@@ -4,6 +4,7 @@ import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.governor.ByteRate;
 import io.stillframe.storage.memtable.FreezePolicy;
 import io.stillframe.storage.read.Demand;
+import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Interval;
 import io.stillframe.storage.run.Catalog;
 import io.stillframe.storage.run.Edit;
@@ -15,7 +16,9 @@ import io.stillframe.storage.run.Stored;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -45,6 +48,9 @@ final class Compactor {
 
     /** The last one started goes first, so that a long compaction does not let new runs pile up. */
     private final Deque<Compaction> compactions = new ArrayDeque<>();
+
+    /** What has made steps leave garbage behind, until it has gone and the runs get another look. */
+    private final Set<Clearing> keptFor = new HashSet<>();
 
     private @Nullable GcPass collection;
     private long turns;
@@ -196,6 +202,9 @@ final class Compactor {
 
     private @Nullable GcPass chooseGcPass(Stored stored) {
         long now = threshold.get();
+        if (!keptFor.isEmpty() && keptFor.retainAll(new KeptHistory(stored.engine(), now).belowThreshold())) {
+            gcPolicy.reconsider();
+        }
         List<Run> expired = GcPolicy.expired(stored.runs(), now);
         if (expired.isEmpty() || !expired.stream().allMatch(this::isFree)) {
             return null;
@@ -229,7 +238,9 @@ final class Compactor {
 
     /** Returns whether the compaction is done. */
     private boolean advance(Compaction compaction, Stored stored) {
-        Compaction.Step step = compaction.prepare(stored, threshold.get(), threshold.expiryGuard());
+        KeptHistory kept = new KeptHistory(stored.engine(), threshold.get());
+        keptFor.addAll(kept.belowThreshold());
+        Compaction.Step step = compaction.prepare(stored, kept, threshold.expiryGuard());
         long outputBytes = step.output().stream().mapToLong(Slice::bytes).sum();
         commit(step.bytesRead(), outputBytes, edit -> {
             if (compaction.apply(step, edit)) {

@@ -12,6 +12,8 @@ import io.stillframe.storage.row.Row;
 import io.stillframe.storage.row.RowSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,13 @@ public final class KeptHistory {
 
     public static List<Clearing> decode(byte[] row) {
         return new ByteReader(row).readList(in -> new Clearing(in.readSpan(), in.readLong()));
+    }
+
+    /** Those that may keep garbage from being collected. */
+    Set<Clearing> belowThreshold() {
+        return expected.stream()
+                .filter(clearing -> clearing.after() < threshold)
+                .collect(Collectors.toSet());
     }
 
     /** For the source's present key. Keys must come in rising order. */

@@ -75,6 +75,7 @@ class TakeBackTest {
 
     @Test
     void itIsCollectedOnceTheRollbackIsComplete() {
+        collectGarbage();
         apply(new LogCommand.Unfence(JOB, Span.ALL, timestamp));
         collectGarbage();
 
