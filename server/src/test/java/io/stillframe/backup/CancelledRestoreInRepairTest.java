@@ -10,6 +10,7 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
@@ -52,6 +53,7 @@ class CancelledRestoreInRepairTest {
         cluster.load(KEYS, 10);
         cluster.write(List.of(key(0), key(1)), -1);
         List<Version> before = cluster.contents();
+        List<Version> versions = liveVersions();
         cancelUnseen(cluster.startReplace(full, "key/"));
         if (survivorRestarts) {
             node(3).cutPower();
@@ -61,7 +63,12 @@ class CancelledRestoreInRepairTest {
         loseAndRepair(null);
 
         assertThat(cluster.contents()).isEqualTo(before);
+        assertThat(liveVersions()).isEqualTo(versions);
         cluster.write(List.of(key(0)), 10);
+    }
+
+    private List<Version> liveVersions() {
+        return cluster.await(() -> cluster.client.scan(Span.ALL, KEYS)).rows();
     }
 
     @Test

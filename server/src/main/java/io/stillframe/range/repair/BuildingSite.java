@@ -130,22 +130,12 @@ final class BuildingSite implements RepairPort.Site {
         return survivor == null ? List.of() : Heirs.undoneIn(survivor.remains().state(withTail), restores);
     }
 
-    /** Drops the rows of undone restores from the tail, and covers those in the store with what they replaced. */
-    private CompletableFuture<Void> takeBack(List<ClosedPeriod> undone) {
-        CompletableFuture<Void> done = CompletableFuture.allOf();
+    /** Drops the rows of undone restores from the tail. Those in the store go in the batch that founds the heirs. */
+    private void takeBack(List<ClosedPeriod> undone) {
         for (ClosedPeriod period : undone) {
             unmatched.removeIf(period::hasUndone);
             matched.removeIf(period::hasUndone);
-            Reversal reversal = new Reversal(
-                    shop,
-                    requireNonNull(survivor).replica(),
-                    period,
-                    survivor.spilled().isStored()
-                            ? survivor.remains().replayed().timestamp()
-                            : survivor.remains().appliedAt());
-            done = done.thenCompose(_ -> reversal.run());
         }
-        return done;
     }
 
     @Override
@@ -196,7 +186,7 @@ final class BuildingSite implements RepairPort.Site {
             return Futures.delay(
                             shop.node().loop(),
                             Duration.ofNanos(Math.clamp(retriesNanos, 0, Limits.RETRY_WINDOW_NANOS)))
-                    .thenCompose(_ -> takeBack(undone(past.restores(), withTail)))
+                    .thenRun(() -> takeBack(undone(past.restores(), withTail)))
                     .thenCompose(_ -> shop.read(() -> lastVersions(withTail)))
                     .thenCompose(versions -> open(saved, past, withTail, versions));
         });

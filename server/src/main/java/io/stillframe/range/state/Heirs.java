@@ -8,6 +8,7 @@ import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.Fate;
 import io.stillframe.range.RepairPort.Restore;
 import io.stillframe.range.hold.Holds;
+import io.stillframe.storage.row.Clearing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -85,6 +86,14 @@ public final class Heirs {
                 .filter(fence -> fence.stands() && fateOf(fence, restores) == Fate.UNDONE)
                 .map(fence ->
                         new ClosedPeriod(fence.span(), fence.since(), fence.until(), ClosedPeriod.Cause.UNDONE_LOAD))
+                .toList();
+    }
+
+    /** The same rows, as a new heir knows them: by the undone fences that were lifted at its birth. */
+    static List<Clearing> leftToUndo(RangeState heir) {
+        return heir.shape.fences().all().stream()
+                .filter(fence -> FenceToken.undoes(fence.job()) && fence.until() == heir.applied.timestamp())
+                .map(fence -> new Clearing(fence.span(), fence.since()))
                 .toList();
     }
 

@@ -349,6 +349,7 @@ public final class RangeStore {
             versions.forEach(batch::put);
             MetaRows.write(rows, batch);
             for (RangeState heir : heirs) {
+                Heirs.leftToUndo(heir).forEach(batch::clear);
                 noteForm(heir);
                 heir.publishHolds();
                 page.save(heir);
