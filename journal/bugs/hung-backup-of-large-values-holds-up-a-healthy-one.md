@@ -15,7 +15,6 @@ each open batch. Each job can have one batch in any case.
 **Cost.** Those single batches can take uploads to twice their budget, or 14% of the heap. On a heap under 256 MiB a job fills
 fewer files at once.
 
-**Left.** Each hung job keeps one value. Two dozen of them with values of 4 MiB use up even that on a heap of 512 MiB
-(`alsoTwoDozenOnASmallHeap`, expected to fail). A thread that hangs cannot be made to let go, and a job cannot know a value's size
-before it has read it. So going on beside all 32 jobs takes a quarter of that heap, which has been promised to others: the
-node would risk running out of memory to spare a backup its wait. By calculation there is room for them from 2 GiB on.
+**A second fix.** Each hung job still kept one value, and two dozen used up a heap of 512 MiB (`alsoTwoDozenOnASmallHeap`). An upload that is overdue
+now loses its file: the thread gets it in parts of 256 KiB, and keeps at most two. If it ever wakes, it fails at the next part (`FilePartsTest`).
+So a healthy job waits only until the hung uploads are overdue, which is 20 s at first. A large value is copied once more.

@@ -9,12 +9,12 @@ three minutes, and waits for "memory that other restores hold". Beside one hung 
 lanes of 6 MiB, and nothing limited what several take together. By calculation it takes about one hung restore for each GiB
 of heap, and at least two.
 
-**Fix.** All restores of one collection share those three quarters.
+**Fix.** All lanes of the usual size share those three quarters. The rest is for one lane of the least size for each collection that has no other.
+A first fix gave each collection three quarters, so two that hung still took it all.
 
-**Cost.** A second restore from the same collection may wait until a lane of the first has ended.
+**Cost.** Beside a busy restore, one from another collection may start with one small lane, and a second from the same collection may wait for a lane to end.
 
-**Left.** Two collections that hang at once still take it all (`alsoIfTheyReadTwoCollections`, expected to fail). The
-[overdraft of uploads](hung-backup-of-large-values-holds-up-a-healthy-one.md) would cover that, but the heap has no room
-for a second one.
+**Open.** Each further collection that hangs keeps its small lane. By calculation a heap of 1 GiB goes on beside two hung collections, and one of 16 GiB beside all 31,
+or a third as many with long chains. A lane's rows are on its thread's stack, so they cannot be taken away as [an upload's](hung-backup-of-large-values-holds-up-a-healthy-one.md) are.
 
-**Tests.** `HungMemoryTest.aHungRestoreLeavesRoomForAnother` and `twoHungRestoresLeaveRoomForAnother`.
+**Tests.** `HungMemoryTest`. Its `alsoIfTheyReadThree` is expected to fail.

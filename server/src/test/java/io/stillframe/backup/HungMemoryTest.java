@@ -60,6 +60,13 @@ class HungMemoryTest extends ClusterFixture {
     void alsoIfTheyReadTwoCollections() {
         JobInfo healthy = restoreBesideHungOnes(TestCluster.URI, "/second");
 
+        assertThat(healthy).matches(job -> job.state() == JobState.COMPLETE);
+    }
+
+    @Test
+    void alsoIfTheyReadThree() {
+        JobInfo healthy = restoreBesideHungOnes(TestCluster.URI, "/second", "/third");
+
         KnownIssue.expectedToFail(
                 "memory that other restores hold",
                 () -> assertThat(healthy).matches(job -> job.state() == JobState.COMPLETE));
@@ -112,9 +119,8 @@ class HungMemoryTest extends ClusterFixture {
 
         JobInfo healthy = backUpBesideHungOnes(24);
 
-        KnownIssue.expectedToFail(
-                "memory, which other uploads hold",
-                () -> assertThat(healthy).matches(job -> job.state() == JobState.COMPLETE));
+        assertThat(healthy).matches(job -> job.state() == JobState.COMPLETE);
+        assertExact(healthy);
     }
 
     private JobInfo backUpBesideHungOnes(int hung) {

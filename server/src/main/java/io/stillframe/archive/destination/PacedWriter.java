@@ -11,6 +11,9 @@ import java.util.List;
  * then waits behind one slice, and not behind whole files from every slot.
  */
 final class PacedWriter {
+    /** A write that hangs keeps its bytes on the heap. */
+    private static final int WRITE_BYTES = 256 << 10;
+
     private final FileChannel file;
     private final UploadPace pace;
     private final List<ByteBuffer> slice = new ArrayList<>();
@@ -32,6 +35,9 @@ final class PacedWriter {
             }
             slice.add(ByteBuffer.wrap(part));
             addedBytes += part.length;
+            if (addedBytes - writtenBytes >= WRITE_BYTES) {
+                writeSlice();
+            }
         }
         writeSlice();
     }

@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
  * writer leaves nothing behind. Only {@link #upload} touches the destination. One thread at a time may use it.
  */
 public final class DataFileWriter {
+    /** What an upload that hangs still holds, once its file is {@linkplain #abandon abandoned}. */
+    public static final int ABANDONED_BYTES_MAX = 2 * FileParts.PART_BYTES_MAX;
+
     private final FileStorer storer;
     private final String name;
     private final @Nullable EncryptionKey key;
-    private final List<byte[]> parts = new ArrayList<>();
+    private final FileParts parts = new FileParts();
     private final List<Piece> pieces = new ArrayList<>();
     private @Nullable SectionWriter section;
     private Cursor firstAdded = Positions.EDGE;
@@ -80,13 +83,18 @@ public final class DataFileWriter {
         return pieces.stream().map(this::withFileSize).toList();
     }
 
+    /** Lets go of the file's bytes. Any thread may call this. An upload under way stores the whole file, or fails. */
+    public void abandon() {
+        parts.abandon();
+    }
+
     private Piece withFileSize(Piece piece) {
         Section stored = piece.section();
         return stored == null ? piece : new Piece(piece.start(), piece.end(), stored.inFileOf(storedBytes));
     }
 
     private void append(byte[] part) {
-        parts.add(part);
+        parts.append(part);
         storedBytes += part.length;
     }
 }

@@ -1,6 +1,7 @@
 package io.stillframe.backup.export;
 
 import io.stillframe.archive.destination.UploadLimits;
+import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
@@ -124,6 +125,12 @@ final class Batch implements AutoCloseable {
         endExtent();
         memory.resize(sink.bytes());
         return sink.finish(totals, limits);
+    }
+
+    /** Keeps only the memory that a thread which is in {@link #finish} cannot let go of. */
+    void abandon() {
+        sink.abandon();
+        memory.resize(Math.min(memory.bytes(), DataFileWriter.ABANDONED_BYTES_MAX));
     }
 
     @Override

@@ -133,14 +133,15 @@ public final class Exporter {
 
     /**
      * A collection may take more while it could not come to hold what is still free, and any open batch may yet grow by
-     * the largest value. A job can have one batch in any case, unless its collection is stuck with abandoned ones.
+     * the largest value. A job can have one batch in any case, unless its collection is stuck with abandoned ones. Many
+     * such collections try again at once, so each counts the others' open batches too.
      */
     boolean hasMemoryFor(ExportWorker worker, Uploads uploads) {
         if (worker.openBatches() == 0 && !uploads.hasFileOfJobOrAbandoned(worker.job())) {
             return !isFull();
         }
         long open = workers.stream()
-                .filter(other -> other.uses(uploads))
+                .filter(other -> other.uses(uploads) || uploads.hasAbandoned())
                 .mapToLong(ExportWorker::openBatches)
                 .sum();
         return uploads.memory().heldBytes() + open * Limits.VALUE_BYTES_MAX < freeBytes();

@@ -27,6 +27,9 @@ interface Sink {
     /** Makes the versions durable. Only this may wait for the destination, and after a failure it may be repeated. */
     Output finish(Totals totals, UploadLimits limits);
 
+    /** Lets go of nearly all its memory, also while another thread hangs in {@link #finish}. */
+    default void abandon() {}
+
     record ToFile(DataFileWriter writer) implements Sink {
         @Override
         public void add(Pack pack) {
@@ -46,6 +49,11 @@ interface Sink {
         @Override
         public boolean isFull() {
             return writer.isPieceFull();
+        }
+
+        @Override
+        public void abandon() {
+            writer.abandon();
         }
 
         @Override

@@ -82,6 +82,10 @@ final class Uploads {
         return uploads.stream().anyMatch(upload -> upload.assignment.job() == job || upload.assignment.isStopped());
     }
 
+    boolean hasAbandoned() {
+        return uploads.stream().anyMatch(upload -> upload.assignment.isStopped());
+    }
+
     /** Counts the collection's batches, from their first page on. */
     MemoryBudget memory() {
         return memory;
@@ -119,12 +123,17 @@ final class Uploads {
         return passed;
     }
 
-    /** Lets go of the files of stopped assignments, except those that a thread still holds. */
+    /** Lets go of the files of stopped assignments. One that a thread still holds keeps its slot. */
     void dropAbandoned() {
         usedAtNanos = now();
-        List.copyOf(uploads).stream()
-                .filter(upload -> upload.attempt == null && upload.assignment.isStopped())
-                .forEach(this::remove);
+        for (Upload upload :
+                uploads.stream().filter(each -> each.assignment.isStopped()).toList()) {
+            if (upload.attempt == null) {
+                remove(upload);
+            } else {
+                upload.batch.abandon();
+            }
+        }
     }
 
     boolean isForgettable() {

@@ -8,8 +8,6 @@ import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Worker;
-import io.stillframe.flow.MemoryBudget;
-import io.stillframe.flow.Reservation;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
@@ -19,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One restore's writes on one node. Each lane waits for the rate, and then moves a little more of its extent. */
@@ -33,13 +30,14 @@ final class LoadWorker implements Worker {
     /** So that a change of the rate soon reaches a lane that is waiting. */
     private static final Duration RATE_WAIT_MAX = Duration.ofMillis(100);
 
-    /** Each lane that runs holds {@code laneBytes} of the budget, and more while a row is larger than a step. */
-    record Plan(
-            int lanes,
-            MemoryBudget memory,
-            long laneBytes,
-            int stepBytes,
-            CompletableFuture<Function<Span, Feed>> feeds) {}
+    /** A lane holds {@code bytes} of memory, and more while a row is larger than a step. */
+    record LaneSize(long bytes, int stepBytes, long readAheadBytes) {}
+
+    interface Feeds {
+        Feed of(Span extent, long readAheadBytes);
+    }
+
+    record Plan(int lanes, LaneMemory memory, LaneSize usual, LaneSize least, CompletableFuture<Feeds> feeds) {}
 
     private final Loop loop;
     private final Stalls stalls;
@@ -48,8 +46,8 @@ final class LoadWorker implements Worker {
     private final Plan plan;
     private final Runnable onStop;
     private final List<Lane> lanes = new ArrayList<>();
-    private @Nullable Function<Span, Feed> feeds;
-    private @Nullable CompletableFuture<Reservation> awaitedRoom;
+    private @Nullable Feeds feeds;
+    private @Nullable CompletableFuture<LaneMemory.Room> awaitedRoom;
 
     LoadWorker(Stalls stalls, Throttle throttle, Assignment assignment, Plan plan, Runnable onStop) {
         this.loop = stalls.loop();
@@ -69,18 +67,19 @@ final class LoadWorker implements Worker {
         if (feeds == null || awaitedRoom != null || lanes.size() >= plan.lanes() || assignment.queued() == 0) {
             return;
         }
-        awaitedRoom = plan.memory().reserve(plan.laneBytes());
+        awaitedRoom = plan.memory().reserve(plan.usual(), plan.least());
         awaitedRoom.thenAccept(room -> loop.execute(() -> startLane(room)));
     }
 
-    private void startLane(Reservation room) {
+    private void startLane(LaneMemory.Room room) {
         awaitedRoom = null;
         Extent extent = assignment.take();
         if (extent == null) {
             room.close();
             return;
         }
-        Lane lane = new Lane(extent, requireNonNull(feeds).apply(extent.span()), room);
+        Lane lane = new Lane(
+                extent, requireNonNull(feeds).of(extent.span(), room.size().readAheadBytes()), room);
         lanes.add(lane);
         lane.step();
         advance();
@@ -126,7 +125,7 @@ final class LoadWorker implements Worker {
 
     private final class Lane {
         private final Feed feed;
-        private final Reservation room;
+        private final LaneMemory.Room room;
         private CompletableFuture<?> lastStep = CompletableFuture.allOf();
 
         /** The part of the extent that has not been reported. */
@@ -136,7 +135,7 @@ final class LoadWorker implements Worker {
         private long reportedAtNanos = loop.nanoTime();
         private boolean throttled;
 
-        Lane(Extent extent, Feed feed, Reservation room) {
+        Lane(Extent extent, Feed feed, LaneMemory.Room room) {
             this.room = room;
             this.unreported = extent;
             this.feed = feed;
@@ -150,11 +149,16 @@ final class LoadWorker implements Worker {
                 then(Futures.delay(loop, wait), "the rate", _ -> step());
                 return;
             }
-            int bytes = throttle.beginStep(plan.stepBytes());
+            int bytes = throttle.beginStep(room.size().stepBytes());
             CompletableFuture<Feed.Step> moved = Futures.attempt(() -> feed.next(bytes));
             lastStep = moved;
             then(moved, "the collection or a range", step -> {
-                room.resize(plan.laneBytes() + COPIES_OF_A_ROW * Math.max(0, step.movedBytes() - plan.stepBytes()));
+                room.bytes()
+                        .resize(room.size().bytes()
+                                + COPIES_OF_A_ROW
+                                        * Math.max(
+                                                0,
+                                                step.movedBytes() - room.size().stepBytes()));
                 throttle.endStep(bytes, step.movedBytes());
                 onStep(step);
             });

@@ -56,14 +56,14 @@ public final class Loader {
     private static final long LANE_BYTES = 1 << 20;
 
     /** It holds the stored rows that it compares too. */
-    private static final long UNDOING_LANE_BYTES = 6 << 20;
+    private static final LoadWorker.LaneSize UNDOING_LANE = new LoadWorker.LaneSize(6 << 20, STEP_BYTES_MIN, 0);
 
-    /** So that the restores of a collection that hangs leave room for another's. */
+    /** See {@link LaneMemory}. */
     private static final double SHARE_OF_MEMORY = 0.75;
 
     /** Makes the feeds of one chain. */
     private interface ChainFeeds {
-        Feed of(Blocking blocking, Archive archive, Chain chain, Span extent);
+        Feed of(Blocking blocking, Archive archive, Chain chain, Span extent, long readAheadBytes);
     }
 
     private final Loop loop;
@@ -74,10 +74,11 @@ public final class Loader {
     private final Function<Request, CompletableFuture<Response>> sender;
     private final MemoryBudget memory;
 
-    private final MemoryBudget forUndoing;
+    private final MemoryBudget shared;
+    private final LaneMemory forUndoing;
 
     /** A collection's share lasts as long as a worker or a hung lane has it. */
-    private final Cache<String, MemoryBudget> sharesByUri =
+    private final Cache<String, LaneMemory> sharesByUri =
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     private final Throttle throttle;
@@ -92,7 +93,8 @@ public final class Loader {
             MemoryBudget forUndoing,
             Flow flow) {
         this.memory = memory;
-        this.forUndoing = forUndoing;
+        this.shared = memory.branch("lanes of the usual size", (long) (memory.limitBytes() * SHARE_OF_MEMORY));
+        this.forUndoing = new LaneMemory(forUndoing, forUndoing);
         this.cluster = cluster;
         this.post = post;
         this.random = random;
@@ -112,13 +114,11 @@ public final class Loader {
     }
 
     public Worker start(Work.Load load, Assignment assignment) {
-        long ahead = readAheadFor(load);
         return fromCollection(
                 assignment,
                 load,
-                ahead,
                 archive -> archive.chain(load.chain(), load.asOf()),
-                (blocking, archive, chain, extent) -> {
+                (blocking, archive, chain, extent, ahead) -> {
                     Function<Span, VersionSource> rows = span -> Renaming.orNone(load.renaming())
                             .read(span, saved -> archive.liveKeysBesideOthers(chain, saved, ahead));
                     return feedOf(load.fence(), blocking, rows, extent);
@@ -147,22 +147,19 @@ public final class Loader {
         return fromCollection(
                 assignment,
                 update,
-                ReadAheadShares.bytesLeast(update.chain().size()),
                 archive -> archive.follower().incrementals(update.chain()),
-                (blocking, archive, chain, span) -> new LogFeed(
+                (blocking, archive, chain, span, _) -> new LogFeed(
                         fence,
                         new BackupRows(blocking, () -> archive.follower().changes(chain, update.after(), span))));
     }
 
     public Worker start(Work.Replace replace, Assignment assignment) {
         Fence fence = new Fence(sender, replace.fence());
-        long ahead = readAheadFor(replace);
         return fromCollection(
                 assignment,
                 replace,
-                ahead,
                 archive -> archive.chain(replace.chain(), replace.asOf()),
-                (blocking, archive, chain, span) -> {
+                (blocking, archive, chain, span, ahead) -> {
                     RestoreRows changes = new Differences(
                             new BackupRows(blocking, () -> archive.liveKeys(chain, span, ahead)),
                             StoredRows.at(fence, span, replace.over()),
@@ -191,12 +188,12 @@ public final class Loader {
     /** What a lane may read ahead. It gets more than the least only if that costs no lane. */
     private long readAheadFor(Work.FromCollection work) {
         int backups = work.chain().size();
-        long room = roomOfALane(work) - laneBytes(work, 0);
+        long room = work instanceof Work.Update ? 0 : roomOfALane(work) - fixedBytes(work) - stepBytes(work);
         return Math.clamp(room, ReadAheadShares.bytesLeast(backups), ReadAheadShares.bytesWanted(backups));
     }
 
     private int lanes(Work.FromCollection work) {
-        long room = (long) (memory.limitBytes() * SHARE_OF_MEMORY);
+        long room = shared.limitBytes();
         long ahead = ReadAheadShares.bytesWanted(work.chain().size());
         if (work instanceof Work.Load) {
             return Math.clamp(room / (fixedBytes(work) + STEP_BYTES_MAX + ahead), LANES_MIN, LANES_MAX);
@@ -206,7 +203,7 @@ public final class Loader {
     }
 
     private long roomOfALane(Work.FromCollection work) {
-        return (long) (memory.limitBytes() * SHARE_OF_MEMORY) / lanes(work);
+        return shared.limitBytes() / lanes(work);
     }
 
     /** Only parcels have large steps. */
@@ -217,8 +214,8 @@ public final class Loader {
         return work instanceof Work.Load ? Math.clamp(spare, STEP_BYTES_MIN, STEP_BYTES_MAX) : STEP_BYTES_MIN;
     }
 
-    private long laneBytes(Work.FromCollection work, long readAheadBytes) {
-        return fixedBytes(work) + stepBytes(work) + readAheadBytes;
+    private static LoadWorker.LaneSize laneOf(Work.FromCollection work, int stepBytes, long readAheadBytes) {
+        return new LoadWorker.LaneSize(fixedBytes(work) + stepBytes + readAheadBytes, stepBytes, readAheadBytes);
     }
 
     private static long fixedBytes(Work.FromCollection work) {
@@ -226,17 +223,13 @@ public final class Loader {
     }
 
     private Worker fromCollection(
-            Assignment assignment,
-            Work.FromCollection work,
-            long readAheadBytes,
-            Function<Archive, Chain> openChain,
-            ChainFeeds feeds) {
+            Assignment assignment, Work.FromCollection work, Function<Archive, Chain> openChain, ChainFeeds feeds) {
         Blocking blocking = archives.blocking(work.location());
         CompletableFuture<Archive> opened = archives.open(work.location());
-        CompletableFuture<Function<Span, Feed>> ready = opened.thenCompose(archive -> blocking.call(
+        CompletableFuture<LoadWorker.Feeds> ready = opened.thenCompose(archive -> blocking.call(
                         () -> Strays.readUnlessStray(archive, work.location(), () -> openChain.apply(archive)))
-                .thenApply(chain ->
-                        span -> waitingOutStrays(feeds.of(blocking, archive, chain, span), archive, work.location())));
+                .thenApply(chain -> (span, ahead) ->
+                        waitingOutStrays(feeds.of(blocking, archive, chain, span, ahead), archive, work.location())));
         return new LoadWorker(
                 new Stalls(
                         loop,
@@ -247,9 +240,12 @@ public final class Loader {
                 assignment,
                 new LoadWorker.Plan(
                         lanes(work),
-                        sharesByUri.get(work.location().uri(), _ -> shareOf(memory)),
-                        laneBytes(work, readAheadBytes),
-                        stepBytes(work),
+                        sharesByUri.get(work.location().uri(), _ -> new LaneMemory(memory, shared)),
+                        laneOf(work, stepBytes(work), readAheadFor(work)),
+                        laneOf(
+                                work,
+                                STEP_BYTES_MIN,
+                                ReadAheadShares.bytesLeast(work.chain().size())),
                         ready),
                 () -> archives.close(work.location(), opened));
     }
@@ -270,11 +266,11 @@ public final class Loader {
                 new Throttle(Flow.unlimited()),
                 assignment,
                 new LoadWorker.Plan(
-                        LANES_MAX, shareOf(forUndoing), UNDOING_LANE_BYTES, STEP_BYTES_MIN, completedFuture(feeds)),
+                        LANES_MAX,
+                        forUndoing,
+                        UNDOING_LANE,
+                        UNDOING_LANE,
+                        completedFuture((span, _) -> feeds.apply(span))),
                 () -> {});
-    }
-
-    private static MemoryBudget shareOf(MemoryBudget all) {
-        return all.branch("a share of the restores", (long) (all.limitBytes() * SHARE_OF_MEMORY));
     }
 }
