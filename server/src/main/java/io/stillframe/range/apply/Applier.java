@@ -198,7 +198,7 @@ public final class Applier {
         long from = replica.dispatchedIndex() + 1;
         if (replica.isGone()
                 || replica.isHeld()
-                || replica.awaitsRoom()
+                || replica.condition.awaitsRoom()
                 || (replica.isStalled() && !replica.isStranded())
                 || replica.trust() == Trust.DIFFERS
                 || !replica.hasData()

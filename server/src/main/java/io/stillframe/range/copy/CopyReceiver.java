@@ -204,9 +204,8 @@ public final class CopyReceiver {
         if (existing != null && canReach(existing, offered.applied())) {
             return Verdict.UP_TO_DATE;
         }
-        if (existing != null && existing.awaitsNeedlessCopy) {
+        if (existing != null && existing.condition.takeNeedlessCopy()) {
             // The leader will probe again, and send its log if that reaches back far enough.
-            existing.awaitsNeedlessCopy = false;
             return Verdict.REFUSED;
         }
         boolean acceptable = range.hasMember(node.id())

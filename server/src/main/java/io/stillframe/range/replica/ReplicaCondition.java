@@ -1,51 +1,110 @@
 package io.stillframe.range.replica;
 
 /**
- * What a replica may do with its data. Whether that data agrees with the other replicas' is a matter of its
- * {@link io.stillframe.range.state.Trust}.
+ * What a replica may do with its data, and what it waits for. In every case but one that is gone, it logs entries and votes.
+ * Whether its data agrees with the other replicas' is a matter of its {@link io.stillframe.range.state.Trust}.
  */
-sealed interface ReplicaCondition {
-    /** It applies what is committed, unless it is stalled. In every case it logs entries, and votes. */
-    enum Open implements ReplicaCondition {
+public final class ReplicaCondition {
+    private enum Data {
         SOUND,
+
         /** Some of its keys cannot be read. */
         DAMAGED,
+
         /** It is damaged, and its next entry needs such a key. */
         STALLED
     }
 
-    /** Nothing is handed to the writer, and only the holder may replace the replica, until it is let go. */
-    record Held(Open afterwards) implements ReplicaCondition {}
+    private enum Custody {
+        OPEN,
 
-    /** It has left this node, or was merged away. That is final. */
-    record Gone() implements ReplicaCondition {}
+        /** Nothing is handed to the writer, and only the holder may replace the replica, until it is let go. */
+        HELD,
+
+        /** It has left this node, or was merged away. That is final. */
+        GONE
+    }
+
+    private Data data = Data.SOUND;
+    private Custody custody = Custody.OPEN;
+    private boolean awaitsRoom;
+    private boolean awaitsNeedlessCopy;
+
+    /** The last entry at which it was {@linkplain Replica#isStranded stranded}, or 0. */
+    private long strandedIndex;
+
+    /** Whether the disk cannot take what its next entry writes. */
+    public boolean awaitsRoom() {
+        return awaitsRoom;
+    }
+
+    void setAwaitsRoom(boolean awaits) {
+        awaitsRoom = awaits;
+    }
+
+    /** Its node asked for a copy before a split gave birth to it. */
+    public void expectNeedlessCopy() {
+        awaitsNeedlessCopy = true;
+    }
+
+    /** True once after {@link #expectNeedlessCopy}, for the offer that is to be turned down. */
+    public boolean takeNeedlessCopy() {
+        boolean awaited = awaitsNeedlessCopy;
+        awaitsNeedlessCopy = false;
+        return awaited;
+    }
 
     /** A replica that is gone has no data to be damaged. */
-    default Open data() {
-        return switch (this) {
-            case Open open -> open;
-            case Held(Open afterwards) -> afterwards;
-            case Gone _ -> Open.SOUND;
-        };
+    boolean isDamaged() {
+        return data != Data.SOUND && !isGone();
     }
 
-    default ReplicaCondition with(Open data) {
-        return switch (this) {
-            case Open _ -> data;
-            case Held _ -> new Held(data);
-            case Gone _ -> this;
-        };
+    boolean isStalled() {
+        return data == Data.STALLED && !isGone();
     }
 
-    default ReplicaCondition damaged() {
-        return data() == Open.SOUND ? with(Open.DAMAGED) : this;
+    boolean isStrandedAt(long index) {
+        return strandedIndex == index;
     }
 
-    default ReplicaCondition held() {
-        return this instanceof Open open ? new Held(open) : this;
+    void markDamaged() {
+        data = data == Data.SOUND ? Data.DAMAGED : data;
     }
 
-    default ReplicaCondition letGo() {
-        return this instanceof Held(Open afterwards) ? afterwards : this;
+    void markSound() {
+        data = Data.SOUND;
+    }
+
+    void stall() {
+        data = Data.STALLED;
+        strandedIndex = 0;
+    }
+
+    void strandAt(long index) {
+        strandedIndex = index;
+    }
+
+    void onNewState() {
+        markSound();
+        awaitsRoom = false;
+        strandedIndex = 0;
+    }
+
+    boolean isHeld() {
+        return custody != Custody.OPEN;
+    }
+
+    void setHeld(boolean held) {
+        if (!isGone()) {
+            custody = held ? Custody.HELD : Custody.OPEN;
+        }
+    }
+
+    boolean isGone() {
+        return custody == Custody.GONE;
+    }
+
+    void onGone() {
+        custody = Custody.GONE;
     }
 }

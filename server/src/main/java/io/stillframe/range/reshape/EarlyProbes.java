@@ -40,7 +40,9 @@ public final class EarlyProbes {
 
     void deliverTo(Replica replica) {
         Probe probe = probes.remove(replica.id);
-        replica.awaitsNeedlessCopy = probe != null && isOverdue(probe.firstSeenNanos());
+        if (probe != null && isOverdue(probe.firstSeenNanos())) {
+            replica.condition.expectNeedlessCopy();
+        }
         if (probe != null && replica.probation.isOver()) {
             replica.raft.receive(probe.from(), probe.append());
         }
