@@ -52,5 +52,5 @@ This is only the boundary. `Wal`, `Outbox`, `Liveness`, `Vouching`, `Timelines` 
 must make safe. A merge needs both ranges on one loop. Placing ranges on loops by span, and closing and reopening the right-hand replica on the left one's loop
 before the merge begins, looks simplest, since a split then needs nothing. That is reasoned, and not built.
 
-`Replica` had four flags, `damaged`, `stalled`, `held` and `gone`, of whose sixteen combinations seven mean something. `ReplicaCondition` has only those.
+`Replica` had four flags, `damaged`, `stalled`, `held` and `gone`, of whose sixteen combinations seven mean something. `ReplicaCondition` has those, and what a replica waits for.
 One thing changed: a replica that is gone now always counts as held, where it kept whichever flag it had. `CopySender` relied on that for one that was merged away.

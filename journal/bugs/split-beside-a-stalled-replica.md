@@ -12,12 +12,12 @@ With one bad block and one node down, that lasted until the node was back.
 until every replica of the right range has, and again for the writes before the freeze. Followers already said what they had
 applied, so no message changes.
 
-**What remains.** A replica can still stall at a write that is committed while the split waits. That is milliseconds, or as long as
-the replica lags, up to 3 s. Checking against the newest write would never let a busy range split. Closing the gap would stop a
-range's writes at every split, and a replica could still stall as it replays its log after a crash.
-`LatentDamageTest.aRangeDoesNotSplitJustAfterOneReplicaHasStalledWhileAnotherIsDown` shows it, as a known issue.
+**Second fix.** A replica can still stall at a write that is committed while the split waits, or as it replays its log. Closing that gap
+would stop a range's writes at every split. Instead, a stalled replica that hears of its right half
+[asks for a copy at once](stalled-replica-fills-the-disk.md). It gets the leader's state from before the split, and applies the split itself.
+If the leader has restarted since, there is no such state, and [the right half waits](uncompared-leader-is-copied.md). In a mixed cluster it waits too.
 
-**Tests.** The two other tests of splits in `LatentDamageTest`, and
+**Tests.** The three tests of splits in `LatentDamageTest`, and
 `MergeFailoverTest.rangesDoNotMergeWhileAMemberLogsTheirWritesButDoesNotApplyThem`.
 
 **Cost.** A split or a merge of a range that was just written can take one or two round trips more, and a merge keeps its right

@@ -37,3 +37,23 @@ The `recovery` scenario had no such operator at first, and 5 of 120 of its seeds
 as it was. Confirmation now goes by index, and passes only over entries without data.
 
 **Tests.** `RunningHashTest`: the copy, a new member, a restart, and the refusal.
+
+## It waited for a check that could never come
+
+**Found by** the simulator, whose seeds stalled until that operator was added to every scenario.
+
+**Cause.** The leader waited even where every other voter had lost its data, or was behind the start of its log. No replica could ever have
+confirmed it, so the operator knew no more than the node.
+
+**Fix.** Where no baseline will do, the leader is copied as it is once each other voter is lost, behind its log, or has just abstained. A node without the
+range abstains only if it has no parent that can still apply the split. A member that is taking a baseline is waited for, since it will be a witness. The simulated operator is gone.
+
+**Why it still waits for a voter that is only down.** That voter may hold the one right state. A copy would give the leader's error two votes, and
+the right replica would be overwritten on its return. If the copy's vote were discounted, the wrong pair would still serve until then. Nothing on the
+running nodes tells this case from a sound leader. `status` names the steps that end the wait.
+
+**In a mixed cluster** no message is new. A leader of 0.7.0 waits as before, and so does any leader for a node of 0.7.0 that lacks the range.
+
+**Tests.** `RunningHashTest`: `itNeedsNoWordOnceNoVoterCouldEverConfirmIt` and `butWhileOneCouldItWaitsAndSoItsErrorIsFound`.
+
+**Cost.** An error in such a leader's last writes now spreads without an operator's word. The node logs each such copy.

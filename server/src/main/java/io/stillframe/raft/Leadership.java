@@ -258,6 +258,12 @@ public final class Leadership {
         return member != null && member.mode == Mode.COPYING;
     }
 
+    /** Whether the member lacks entries that this log has dropped, so that only a copy can bring it up to date. */
+    public boolean isBeyondLog(int node) {
+        Progress member = progress(node);
+        return member != null && member.next <= log.baseIndex();
+    }
+
     /** Ends a copy. The member may now have the state at this index; 0 if the copy failed. */
     public void onCopyEnded(int node, long index) {
         Progress member = progress(node);

@@ -31,6 +31,9 @@ public interface RaftLog {
      */
     List<Entry> entries(long from, long to, int bytesMax, Runnable whenLoaded);
 
+    /** About how much of the disk the entries above this index take. It goes by the mean size of those that are not released. */
+    long bytesAfter(long index);
+
     /** The {@link Entry.Kind#MEMBERSHIP} entries that are kept, oldest first. These are always in memory. */
     List<Entry> membershipEntries();
 

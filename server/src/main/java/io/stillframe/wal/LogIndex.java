@@ -13,6 +13,7 @@ import java.util.TreeMap;
  */
 final class LogIndex {
     private static final long NEVER = Long.MAX_VALUE;
+    private static final int RECORD_OVERHEAD_BYTES = 32;
 
     private final Locations locations = new Locations();
 
@@ -25,6 +26,7 @@ final class LogIndex {
     private long lastTimestamp;
     private long lastTerm;
     private long lastTermStart;
+    private long loggedBytes;
 
     /** Above this index, locations rise with indexes. */
     private long carriedThrough;
@@ -36,6 +38,9 @@ final class LogIndex {
 
     void apply(LogRecord.Stored record, long location) {
         Entry entry = record.entry();
+        if (locations.get(entry.index()) == Locations.UNKNOWN) {
+            loggedBytes += entry.payload().length + RECORD_OVERHEAD_BYTES;
+        }
         if (record.carried()) {
             carriedThrough = Math.max(carriedThrough, entry.index());
         } else {
@@ -73,6 +78,11 @@ final class LogIndex {
 
     LogRecord.State state() {
         return state;
+    }
+
+    /** About how much all its entries have taken, dropped ones included. */
+    long loggedBytes() {
+        return loggedBytes;
     }
 
     boolean wasWritten() {

@@ -15,6 +15,7 @@ final class RangeLog implements RaftLog {
     private final RecentEntries recent;
     private final OldEntries old;
     private long released;
+    private long releasedBytes;
     private long rewrites;
 
     RangeLog(LogIndex index, GroupCommit commits, RecentEntries recent, OldEntries old) {
@@ -63,6 +64,7 @@ final class RangeLog implements RaftLog {
     public void reset(long baseIndex, long baseTerm, long timestamp) {
         forgetFrom(0);
         released = baseIndex;
+        releasedBytes = index.loggedBytes();
         change(new LogRecord.State(rangeId, term(), votedFor(), baseIndex, baseIndex, baseTerm, timestamp, true));
     }
 
@@ -115,7 +117,15 @@ final class RangeLog implements RaftLog {
 
     @Override
     public void releaseThrough(long entryIndex) {
+        releasedBytes = index.loggedBytes() - bytesAfter(entryIndex);
         released = Math.max(released, Math.min(entryIndex, lastIndex()));
+    }
+
+    @Override
+    public long bytesAfter(long entryIndex) {
+        long unreleased = lastIndex() - Math.max(released, baseIndex());
+        double share = unreleased <= 0 ? 0 : (double) Math.clamp(lastIndex() - entryIndex, 0, unreleased) / unreleased;
+        return (long) (share * (index.loggedBytes() - releasedBytes));
     }
 
     boolean wasWritten() {

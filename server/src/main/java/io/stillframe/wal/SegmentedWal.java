@@ -32,6 +32,7 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private final RecentEntries.Usage cacheUsage = new RecentEntries.Usage();
     private final long cacheBytesMax;
     private final long firstLocation;
+    private final long budgetBytes;
     private final Loop loop;
     private final LogThreads threads;
     private final GroupCommit commits;
@@ -56,6 +57,7 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         skippedDamage = replay.skippedDamage();
         skippedBefore = replay.damagedBefore();
         cacheBytesMax = options.cacheBytes();
+        budgetBytes = options.budgetBytes();
         firstLocation = found.segments().getFirst().start();
         this.loop = loop;
         Loop strand = loop.newStrand();
@@ -178,6 +180,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     @Override
     public long pendingBytes() {
         return commits.end() - commits.durableEnd();
+    }
+
+    @Override
+    public long budgetBytes() {
+        return budgetBytes;
     }
 
     @Override

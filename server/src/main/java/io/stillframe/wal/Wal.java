@@ -102,6 +102,9 @@ public interface Wal extends AutoCloseable {
     /** Replaces the one small note that the log keeps for the node. It counts as a change. */
     void saveNote(byte[] content);
 
+    /** How much of the disk the log fills before it drops released entries. */
+    long budgetBytes();
+
     /** Bytes that wait to be written. */
     long pendingBytes();
 

@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -236,6 +235,41 @@ class LatentDamageTest {
         assertThat(show(job).versions()).isEqualTo(KEYS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStalledReplicaWithALongLogIsCopiedWhileAnotherIsDownUnlessItsLeaderIsDamagedToo(boolean leaderIsDamaged)
+            throws IOException {
+        List.of(1, 2).forEach(number -> saved.restartWithLogBudget(number, 8 << 20));
+        writeAndStopComparing();
+        cluster.nodes.get(2).kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        int follower = 3 - leaderNumber();
+        if (leaderIsDamaged) {
+            damageValue(leaderNumber(), DAMAGED_KEYS.getLast());
+        }
+        stall(follower);
+
+        for (int write = 0; write < 60; write++) {
+            cluster.client().put(Key.of("long"), new byte[100_000]);
+            cluster.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(cluster.nodes
+                        .get(follower - 1)
+                        .node
+                        .ranges()
+                        .integrity()
+                        .damage()
+                        .needs()
+                        .damaged())
+                .as("the replicas that still have their damaged data")
+                .hasSize(leaderIsDamaged ? 1 : 0);
+        if (!leaderIsDamaged) {
+            assertEveryKeyIsRight();
+            cluster.put("still", "serving");
+        }
+    }
+
     @Test
     void aRangeDoesNotSplitWhileOneReplicaIsStalledAndAnotherIsDown() throws IOException {
         writeAndStopComparing();
@@ -268,7 +302,7 @@ class LatentDamageTest {
     }
 
     @Test
-    void aRangeDoesNotSplitJustAfterOneReplicaHasStalledWhileAnotherIsDown() throws IOException {
+    void bothHalvesGoOnIfARangeSplitsJustAfterOneReplicaHasStalledWhileAnotherIsDown() throws IOException {
         writeAndStopComparing();
         cluster.nodes.get(2).kill();
         cluster.runFor(Duration.ofSeconds(10));
@@ -287,8 +321,8 @@ class LatentDamageTest {
         cluster.runFor(Duration.ofMinutes(1));
 
         cluster.put("key2/new", "v");
-        String reason = "a write to the right half";
-        KnownIssue.expectedToFail(reason, () -> assertThat(write).as(reason).isCompleted());
+        assertThat(write).as("a write to the right half").isCompleted();
+        assertEveryKeyIsRight();
     }
 
     /** Both of the others refuse leases while the link between them is cut. */

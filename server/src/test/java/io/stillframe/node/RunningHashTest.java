@@ -380,6 +380,53 @@ class RunningHashTest {
         assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("--uncompared"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"declared lost", "back with an empty disk", "back without its data"})
+    void itNeedsNoWordOnceNoVoterCouldEverConfirmIt(String third) {
+        start(3);
+        long range = ranges(1).route(KEY).range().id();
+        leaveNode1AloneWith(() -> write(new Step.Increment(KEY, 1)));
+        nodes.get(1).disk.store().flush();
+        nodes.get(1).kill();
+        if (third.endsWith("disk")) {
+            nodes.get(2).disk = TestNode.emptyDisk();
+        }
+        if (third.startsWith("back")) {
+            nodes.get(2).start();
+        }
+        if (third.endsWith("data")) {
+            cluster.eventually("the start", () -> ranges(2) != null);
+            ranges(2).discardData(range);
+        }
+        cluster.runFor(SOON);
+        nodes.get(1).start();
+        cluster.runFor(Duration.ofSeconds(10));
+        if (third.endsWith("lost")) {
+            cluster.call(new Admin.DeclareLost(2));
+        }
+
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(isSound(3, "11")).isTrue();
+        assertThat(cluster.get(KEY.toString())).isEqualTo("11");
+    }
+
+    @Test
+    void butWhileOneCouldItWaitsAndSoItsErrorIsFound() {
+        start(3);
+        leaveNode1AloneWith(() -> misapplyOn(1));
+        nodes.get(1).disk.store().flush();
+        nodes.get(1).kill();
+        nodes.get(1).start();
+        cluster.runFor(Duration.ofMinutes(1));
+
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(List.of(valueOn(1), valueOn(2))).containsExactly("71", "11");
+        assertThat(serves(1)).isFalse();
+    }
+
     @Test
     void statusSaysSoIfThatLeavesTheMetadataGroupWithoutALeader() {
         start(3);

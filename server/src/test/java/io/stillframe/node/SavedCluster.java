@@ -18,6 +18,7 @@ import io.stillframe.protocol.Write;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.SavedFiles;
+import io.stillframe.wal.Wal;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -137,15 +139,28 @@ final class SavedCluster implements AutoCloseable {
     }
 
     void restartWithFullDisk(int number) {
+        restartWith(number, "use", _ -> SimDisk.FULL);
+    }
+
+    /** The log itself keeps its usual size. */
+    void restartWithLogBudget(int number, long bytes) {
+        restartWith(number, "openLog", wal -> amended(Wal.class, (Wal) wal, "budgetBytes", _ -> bytes));
+    }
+
+    private static <T> T amended(Class<T> type, T target, String name, UnaryOperator<Object> amendResult) {
+        return type.cast(
+                Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    Object result = method.invoke(target, arguments);
+                    return method.getName().equals(name) ? amendResult.apply(result) : result;
+                }));
+    }
+
+    private void restartWith(int number, String method, UnaryOperator<Object> amendResult) {
         TestNode node = cluster.nodes.get(number - 1);
         DataDirectory directory = directories.get(number - 1);
         node.kill();
         directory.closeStore();
-        node.startOn((NodeDisk) Proxy.newProxyInstance(
-                NodeDisk.class.getClassLoader(),
-                new Class<?>[] {NodeDisk.class},
-                (_, method, arguments) ->
-                        method.getName().equals("use") ? SimDisk.FULL : method.invoke(directory, arguments)));
+        node.startOn(amended(NodeDisk.class, directory, method, amendResult));
     }
 
     /** Flips a bit of the value, which must lie in the store's largest file. */

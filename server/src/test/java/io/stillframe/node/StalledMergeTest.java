@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
@@ -16,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A node that replays its log meets a bad block in a range, which a later entry merges into its sound neighbour. */
@@ -31,8 +29,8 @@ class StalledMergeTest {
     private boolean blockIsBad;
 
     /** The third node is down from then on. */
-    @BeforeEach
-    void replayIntoTheBadBlock() {
+    private void replayIntoTheBadBlock(long leadersLogBudgetBytes) {
+        sound.disk = new SimDisk(WalOptions.withBudget(leadersLogBudgetBytes));
         damaged.disk = new SimDisk(WalOptions.withBudget(LOG_BUDGET_BYTES), this::withBadBlock);
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
@@ -58,6 +56,8 @@ class StalledMergeTest {
 
     @Test
     void theSoundHalfKeepsItsKeysUntilTheRangeCanSpareIt() {
+        replayIntoTheBadBlock(LOG_BUDGET_BYTES);
+
         assertThat(damaged.node.ranges().route(Key.of("a")).range().span().end())
                 .as("the end of a replica that has not been replaced")
                 .isEqualTo(Key.of("m"));
@@ -72,6 +72,7 @@ class StalledMergeTest {
 
     @Test
     void theLogOfAStalledReplicaKeepsToItsBudget() {
+        replayIntoTheBadBlock(LOG_BUDGET_BYTES);
         for (int write = 0; write < 100; write++) {
             cluster.put("a", "v".repeat(LOG_BUDGET_BYTES / 10));
             cluster.runFor(Duration.ofSeconds(2));
@@ -81,8 +82,25 @@ class StalledMergeTest {
         int bytes = damaged.disk.log.files().values().stream()
                 .mapToInt(SimFile::size)
                 .sum();
-        String reason = "bytes in the log";
-        KnownIssue.expectedToFail(reason, () -> assertThat(bytes).as(reason).isLessThan(8 * LOG_BUDGET_BYTES));
+        assertThat(bytes).as("bytes in the log").isLessThan(8 * LOG_BUDGET_BYTES);
+    }
+
+    /** The absent node could still catch up from so long a log, and check the leader. So the leader is not copied. */
+    @Test
+    void besideALeaderWithAMuchLongerLogItLeavesRoomOnItsDisk() {
+        replayIntoTheBadBlock(1L << 30);
+        damaged.disk.capacityBytes = 32L * LOG_BUDGET_BYTES;
+
+        for (int write = 0; write < 200; write++) {
+            cluster.client().put(Key.of("a"), new byte[LOG_BUDGET_BYTES / 5]);
+            cluster.runFor(Duration.ofMillis(300));
+            assertThat(damaged.disk.use().nearlyFull()).as("a nearly full disk").isFalse();
+        }
+
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("cannot copy ranges"));
+        absent.start();
+        cluster.runFor(Duration.ofSeconds(30));
+        cluster.put("still", "serving");
     }
 
     /** The block stays bad until a copy has brought the last write. */

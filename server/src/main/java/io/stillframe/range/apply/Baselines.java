@@ -168,6 +168,8 @@ public final class Baselines {
             if (replica.trust().isUnfit()) {
                 trail.confirmed = null;
                 trail.next = null;
+            } else if (trail.confirmed != null && !room.mayKeep(replica.log, trail.confirmed.index())) {
+                trail.confirmed = null;
             } else if (trail.next == null || trail.next.index() == replica.appliedIndex()) {
                 trail.next = new Baseline(newest, replica.appliedIndex());
             }

@@ -107,7 +107,8 @@ public final class Flusher {
         }
         for (Mark mark : marks) {
             Replica replica = mark.replica();
-            if (!replica.isGone() && replica.state() == mark.state()) {
+            // A stalled one may have to start again from its leader's baseline, which is a little before the stall.
+            if (!replica.isGone() && replica.state() == mark.state() && !replica.isStalled()) {
                 replica.releaseLogThrough(Math.min(mark.appliedIndex(), logHolds.droppableThrough(replica)));
             }
         }

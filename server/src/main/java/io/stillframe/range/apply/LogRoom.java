@@ -38,6 +38,7 @@ public final class LogRoom {
     private final MemoryBudget held;
     private volatile long spareBytes;
     private volatile boolean full;
+    private volatile long stalledBytes;
 
     private final AtomicLong rewrittenBytes = new AtomicLong();
 
@@ -155,6 +156,21 @@ public final class LogRoom {
         return !full && wal.writtenBytes() - writtenBytes <= Math.min(KEPT_BYTES_MAX, unflushedBytesMax());
     }
 
+    /** Whether one range may keep its entries above this index, though it has applied them. */
+    boolean mayKeep(RaftLog log, long index) {
+        return log.bytesAfter(index) <= wal.budgetBytes();
+    }
+
+    /** How much log all stalled replicas keep. */
+    public void setStalledBytes(long bytes) {
+        stalledBytes = bytes;
+    }
+
+    /** Whether a stalled replica that keeps this much log must soon be rid of it. That is before its leader's baseline goes. */
+    public boolean isTooMuchForStalled(long bytes) {
+        return bytes > wal.budgetBytes() / 2 || (!full && stalledBytes > unflushedBytesMax() / 2);
+    }
+
     /** With this much unflushed, a flush should begin, so that it ends before entries have to be turned away. */
     long flushAfterBytes() {
         return Math.max(FLUSH_BYTES_MIN, unflushedBytesMax() / 2);
@@ -167,10 +183,11 @@ public final class LogRoom {
 
     /**
      * Entries without data still pass, so that a range which nobody writes can elect a leader and be read. A probe that
-     * shows the log to be behind does not, since the answer would only have the same entries sent again.
+     * shows the log to be behind does not, since the answer would only have the same entries sent again. Stalled replicas
+     * leave at least as much room as they take.
      */
-    public boolean turnsAway(RaftMessage.Append append, RaftLog log) {
-        return written().bytes() - flushed.bytes() >= unflushedBytesMax()
+    public boolean turnsAway(RaftMessage.Append append, RaftLog log, boolean stalled) {
+        return (written().bytes() - flushed.bytes() >= unflushedBytesMax() || (stalled && stalledBytes > spareBytes))
                 && (append.previousIndex() > log.lastIndex()
                         || append.entries().stream().anyMatch(entry -> entry.kind() == Entry.Kind.DATA));
     }

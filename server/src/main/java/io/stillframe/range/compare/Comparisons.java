@@ -54,7 +54,7 @@ public final class Comparisons {
     /** What is known of a state that is to be copied. */
     public enum Standing {
         CONFIRMED,
-        /** No majority could be asked. Only an earlier state, which one confirmed, may go. */
+        /** No majority could be asked. While one still might be, only an earlier state, which one confirmed, may go. */
         UNCONFIRMED,
         REFUSED
     }
@@ -74,7 +74,7 @@ public final class Comparisons {
         this.messenger = services.messenger();
         this.liveness = services.shared().liveness();
         this.quarantine = quarantine;
-        this.uncompared = new UncomparedLeaders(node);
+        this.uncompared = new UncomparedLeaders(node, services.shared().vouching()::isLost);
         this.choices = new Choices(node, messenger, this::onChosen);
     }
 
@@ -138,6 +138,31 @@ public final class Comparisons {
             comparison.copies.add(new CopyWish(index, target, node.loop().nanoTime(), then));
             comparison.reviewCopies();
         }
+    }
+
+    /**
+     * Whether no other voter can ever confirm or contradict this leader, so that waiting would protect nothing. Those that might are
+     * asked, for the next call.
+     */
+    public boolean pollNoWitnessLeft(Replica replica, Leadership leadership) {
+        List<Integer> possible = uncompared.possibleWitnesses(replica, leadership);
+        for (int voter : possible) {
+            messenger.send(voter, new HashQuestion(replica.id, replica.log.lastIndex()));
+            messenger.send(voter, new PeerMessage.Obsolete(replica.id, replica.descriptor()));
+        }
+        return possible.isEmpty();
+    }
+
+    /** This node has no replica of the range. It abstains, unless it has a parent that can still apply the split. */
+    public void onAbsent(int from, long rangeId, @Nullable Replica parent) {
+        if (node.logForm() == LogForm.TAGGED && (parent == null || parent.isStalled())) {
+            messenger.send(from, HashAnswer.abstaining(rangeId));
+        }
+    }
+
+    /** The member has been given a state, and can apply what follows it. */
+    public void onCopied(Replica replica, int member) {
+        uncompared.onWitness(replica.id, member);
     }
 
     /** The ranges whose copies have been {@link Standing#UNCONFIRMED} again and again, so that no baseline will do. */
@@ -276,6 +301,7 @@ public final class Comparisons {
         }
 
         void onAnswer(int from, HashAnswer answer) {
+            uncompared.onAnswer(from, answer);
             if (round != null) {
                 round.add(from, answer);
                 if (round.isSeconded(node.id())) {

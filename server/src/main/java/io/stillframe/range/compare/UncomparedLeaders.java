@@ -1,5 +1,7 @@
 package io.stillframe.range.compare;
 
+import io.stillframe.raft.Leadership;
+import io.stillframe.range.peer.PeerMessage.HashAnswer;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.Trust;
@@ -9,8 +11,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
-/** This node's leaders that cannot be copied for want of a confirmed state, and those that an operator has vouched for. */
+/**
+ * This node's leaders that cannot be copied for want of a confirmed state. One waits only while some voter might still confirm or
+ * contradict it, and no operator has vouched for it.
+ */
 final class UncomparedLeaders {
     /** Nodes that start together are not worth a warning. */
     private static final long QUIET_NANOS = Duration.ofSeconds(5).toNanos();
@@ -18,14 +25,42 @@ final class UncomparedLeaders {
     /** A copy that is still needed is tried again sooner than this. */
     private static final long PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
 
+    private static final long ABSTENTION_HOLDS_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private record Voter(long rangeId, int node) {}
+
     private record Spell(long firstNanos, long lastNanos) {}
 
     private final LocalNode node;
     private final Map<Replica, Spell> waiting = new LinkedHashMap<>();
     private final Set<Replica> vouchedFor = new LinkedHashSet<>();
+    private final Map<Voter, Long> abstainedNanos = new LinkedHashMap<>();
+    private final IntPredicate isLost;
 
-    UncomparedLeaders(LocalNode node) {
+    UncomparedLeaders(LocalNode node, IntPredicate isLost) {
         this.node = node;
+        this.isLost = isLost;
+    }
+
+    void onAnswer(int from, HashAnswer answer) {
+        if (answer.index() == HashAnswer.ABSTAINS) {
+            abstainedNanos.put(new Voter(answer.rangeId(), from), node.loop().nanoTime());
+        } else {
+            onWitness(answer.rangeId(), from);
+        }
+    }
+
+    void onWitness(long rangeId, int member) {
+        abstainedNanos.remove(new Voter(rangeId, member));
+    }
+
+    /** The other voters that have not been shown to be unable ever to apply this leader's last writes to a state of their own. */
+    List<Integer> possibleWitnesses(Replica replica, Leadership leadership) {
+        return Stream.concat(replica.descriptor().voters().stream(), replica.raft.members().voters().stream())
+                .distinct()
+                .filter(voter -> voter != node.id() && !isLost.test(voter) && !leadership.isBeyondLog(voter))
+                .filter(voter -> !abstainedNanos.containsKey(new Voter(replica.id, voter)))
+                .toList();
     }
 
     void onCopyWanted(Replica replica) {
@@ -63,6 +98,7 @@ final class UncomparedLeaders {
     }
 
     void tick() {
+        abstainedNanos.values().removeIf(nanos -> node.loop().nanoTime() - nanos > ABSTENTION_HOLDS_NANOS);
         waiting.values().removeIf(spell -> node.loop().nanoTime() - spell.lastNanos() > PAUSE_NANOS);
         waiting.keySet().removeIf(UncomparedLeaders::isOut);
         vouchedFor.removeIf(UncomparedLeaders::isOut);

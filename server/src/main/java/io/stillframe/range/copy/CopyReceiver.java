@@ -30,6 +30,7 @@ import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.Lifecycle;
 import io.stillframe.range.state.LogPosition;
+import io.stillframe.range.state.MergeRole;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
 import io.stillframe.range.state.Tombstone;
@@ -112,6 +113,7 @@ public final class CopyReceiver {
     private final Vouching vouching;
     private final LogRoom room;
     private final Starvation starvation;
+    private final Stalls stalls;
     private final Flusher flusher;
     private final Executor background;
     private final Lifecycle lifecycle;
@@ -126,6 +128,7 @@ public final class CopyReceiver {
             StoreWriter writer,
             LogRoom room,
             Starvation starvation,
+            Stalls stalls,
             Flusher flusher,
             Executor background,
             Lifecycle lifecycle) {
@@ -139,6 +142,7 @@ public final class CopyReceiver {
         this.vouching = services.shared().vouching();
         this.room = room;
         this.starvation = starvation;
+        this.stalls = stalls;
         this.flusher = flusher;
         this.background = background;
         this.lifecycle = lifecycle;
@@ -159,11 +163,10 @@ public final class CopyReceiver {
         if (current != null) {
             verdict = current.offer.copyId() == offer.copyId() ? Verdict.SEND_NEXT : Verdict.REFUSED;
             current.rivalled |= verdict == Verdict.REFUSED;
-        } else if (makesWayFor(from, offer)) {
-            verdict = Verdict.REFUSED;
         } else {
             RangeState state = RangeState.decodeOffer(offer.state());
-            verdict = judge(state, tombstone);
+            stalls.onAbsent(state.shape().descriptor());
+            verdict = isStillMakingWayFor(from, state) ? Verdict.REFUSED : judge(state, tombstone);
             Reservation memory = verdict == Verdict.SEND_NEXT ? budget.tryReserve(COPY_BYTES) : null;
             if (memory != null) {
                 tombstone.restoreVoteTo(wal.log(offer.rangeId()));
@@ -178,15 +181,18 @@ public final class CopyReceiver {
 
     /**
      * A damaged or starved replica gives its data up once its leader offers a copy, which shows that a majority goes on
-     * without it. The leader then finds it hollow, and offers another.
+     * without it, or that the leader has read all of its own. If that takes a while, the leader offers another.
      */
-    private boolean makesWayFor(int from, CopyOffer offer) {
-        Replica existing = replicas.get(offer.rangeId());
+    private boolean isStillMakingWayFor(int from, RangeState offered) {
+        Replica existing = replicas.get(offered.shape().id());
         if (existing == null || !existing.hasData() || existing.raft.leader() != from || !existing.probation.isOver()) {
             return false;
         }
         if (!hasRoomFor(existing.descriptor())) {
             starvation.onTurnedAway(existing);
+        }
+        if (!isNoStepBack(existing, offered) || wouldStallAgain(existing, offered)) {
+            return false;
         }
         if (starvation.isDue(existing)) {
             starvation.onDiscarded(existing);
@@ -195,7 +201,16 @@ public final class CopyReceiver {
         }
         LOG.warn("Range {} is damaged here or has no room to catch up, and will be copied again", existing.id);
         lifecycle.discard(existing);
-        return true;
+        return existing.hasData();
+    }
+
+    /** A merge whose right range has stalled is passed only by a copy from after it. */
+    private boolean wouldStallAgain(Replica left, RangeState offered) {
+        Replica right = left.shape().merge() instanceof MergeRole.Left role ? replicas.get(role.rightId()) : null;
+        return right != null
+                && right.isStalled()
+                && left.isStalled()
+                && offered.applied().index() <= left.appliedIndex();
     }
 
     private Verdict judge(RangeState offered, Tombstone tombstone) {
@@ -250,9 +265,11 @@ public final class CopyReceiver {
     }
 
     private static boolean mayReplace(Replica existing, RangeState offered) {
-        return existing.mayBeGivenUp()
-                && existing.probation.isOver()
-                && offered.shape().generation() >= existing.shape().generation()
+        return existing.mayBeGivenUp() && existing.probation.isOver() && isNoStepBack(existing, offered);
+    }
+
+    private static boolean isNoStepBack(Replica existing, RangeState offered) {
+        return offered.shape().generation() >= existing.shape().generation()
                 && offered.applied().index() >= Math.max(existing.releasedIndex(), existing.log.baseIndex());
     }
 

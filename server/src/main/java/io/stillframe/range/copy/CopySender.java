@@ -40,6 +40,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies replicas to members that have no data, or are behind the start of the log. It has its own queue, rate and
@@ -47,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  * where it was after a broken connection, and it outlasts a change of leader. See {@code journal/copying-files.md}.
  */
 public final class CopySender {
+    private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
+
     /** Copies that are reading and sending. Many more may wait for their receiver's flush. */
     static final Knob SENDING_MAX = Knob.limit("copies sent", 4);
 
@@ -67,7 +71,8 @@ public final class CopySender {
     private static final Knob GIVE_UP = Knob.time("wait for a part", Duration.ofSeconds(20), Duration.ofSeconds(2));
     private static final Knob AFTER_FAILURE = Knob.time("pause after a failed copy", Duration.ofMillis(300));
 
-    private record Wish(Replica replica, Leadership leadership, int target) {}
+    /** @param unwitnessed whether the present state goes unconfirmed, since no baseline will do and nobody could confirm it */
+    private record Wish(Replica replica, Leadership leadership, int target, boolean unwitnessed) {}
 
     public final CopyPace pace;
     private final LocalNode node;
@@ -117,7 +122,7 @@ public final class CopySender {
     }
 
     public void enqueue(Replica replica, int target) {
-        queue.add(new Wish(replica, requireNonNull(replica.raft.leadership()), target));
+        queue.add(new Wish(replica, requireNonNull(replica.raft.leadership()), target, false));
         node.loop().execute(this::startCopies);
     }
 
@@ -212,6 +217,8 @@ public final class CopySender {
 
         private long number;
         private boolean sentLast;
+        private boolean needsBaseline;
+        private boolean accepted;
         private long firstSentNanos;
         private long lastSentNanos;
 
@@ -228,6 +235,8 @@ public final class CopySender {
                 source = opened;
                 if (scheduler.isStopped()) {
                     opened.close();
+                } else if (wish.unwitnessed()) {
+                    offerIf(hasNoWitnessLeft() ? Comparisons.Standing.CONFIRMED : Comparisons.Standing.REFUSED);
                 } else {
                     comparisons.vouchForCopy(wish.replica(), opened.index, wish.target(), this::offerIf);
                 }
@@ -245,11 +254,31 @@ public final class CopySender {
             }
         }
 
-        /** If the receiver cannot take the baseline, or cannot apply what follows it, this comes round again and again. */
+        /** A member that is taking a baseline is about to be a witness. */
+        private boolean hasNoWitnessLeft() {
+            return open.values().stream()
+                            .noneMatch(copy -> copy != this
+                                    && copy.wish.replica() == wish.replica()
+                                    && copy.needsBaseline
+                                    && copy.accepted)
+                    && comparisons.pollNoWitnessLeft(wish.replica(), wish.leadership());
+        }
+
+        /** Ends a copy of which nothing was sent. While some voter might confirm a later state, this comes round again and again. */
+        private void endUnsent(long index) {
+            if (needsBaseline && hasNoWitnessLeft()) {
+                queue.addFirst(new Wish(wish.replica(), wish.leadership(), wish.target(), true));
+                close(false);
+            } else {
+                end(index);
+            }
+        }
+
         private void fallBackOnBaseline() {
+            needsBaseline = true;
             Baseline baseline = baselines.borrow(wish.replica());
             if (baseline == null) {
-                end(0);
+                endUnsent(0);
                 return;
             }
             node.offLoop(background, () -> open(baseline), opened -> {
@@ -260,7 +289,7 @@ public final class CopySender {
                 } else if (opened.isPresent()) {
                     offer();
                 } else {
-                    end(0);
+                    endUnsent(0);
                 }
             });
         }
@@ -284,7 +313,7 @@ public final class CopySender {
 
         private void offer() {
             if (!suitsTarget(requireNonNull(source).range) || !source.suitsEveryNode) {
-                end(0);
+                endUnsent(0);
                 return;
             }
             PeerMessage.CopyOffer offer = source.offer;
@@ -297,15 +326,23 @@ public final class CopySender {
             unanswered = null;
             switch (verdict) {
                 case SEND_NEXT -> {
-                    if (number == 0 && hasUnfoundedRightHalf(wish.replica())) {
+                    accepted = true;
+                    boolean isUnsplit = wish.replica().shape().span().endsBefore(from.range.span());
+                    if (number == 0 && !isUnsplit && hasUnfoundedRightHalf(wish.replica())) {
                         // The offer has cleared the receiver's unsplit range, so the right half can be copied first.
                         withdraw();
                     } else {
                         background.execute(() -> read(from));
                     }
                 }
-                case UP_TO_DATE -> end(from.index);
-                case REFUSED -> end(0);
+                case UP_TO_DATE, REFUSED -> {
+                    long index = verdict == PeerMessage.Verdict.UP_TO_DATE ? from.index : 0;
+                    if (accepted) {
+                        end(index);
+                    } else {
+                        endUnsent(index);
+                    }
+                }
             }
         }
 
@@ -368,11 +405,24 @@ public final class CopySender {
         }
 
         private void end(long index) {
+            if (accepted && index > 0) {
+                comparisons.onCopied(wish.replica(), wish.target());
+                if (wish.unwitnessed()) {
+                    LOG.warn(
+                            "Range {} was copied to node {} as it is here, since no replica is left that could confirm its last writes",
+                            wish.replica().id,
+                            wish.target());
+                }
+            }
+            report(wish, index);
+            close(index > 0);
+        }
+
+        private void close(boolean succeeded) {
             open.remove(id);
             memory.close();
-            hold.onCopyEnded(index > 0);
+            hold.onCopyEnded(succeeded);
             requireNonNull(source).close();
-            report(wish, index);
             startCopies();
         }
     }

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 /**
  * Finds the replicas that damage touches, and moves their leases to others. Such a replica keeps its data, logs entries
  * and votes, until a leader that can spare it offers a copy. So damage on several nodes costs no range its majority.
+ * {@link Stalls} sees to those that cannot wait so long.
  */
 public final class Mending {
     public static final Duration TICK = Duration.ofMillis(500);
@@ -42,6 +43,7 @@ public final class Mending {
     private final ReplicaScheduler scheduler;
     private final DamageWatch damage;
     private final Starvation starvation;
+    private final Stalls stalls;
     private final LeaseShedder leaseShedder;
     private final Comparisons comparisons;
     private final Executor background;
@@ -58,6 +60,7 @@ public final class Mending {
             ReplicaScheduler scheduler,
             DamageWatch damage,
             Starvation starvation,
+            Stalls stalls,
             LeaseShedder leaseShedder,
             Comparisons comparisons,
             Executor background) {
@@ -67,6 +70,7 @@ public final class Mending {
         this.scheduler = scheduler;
         this.damage = damage;
         this.starvation = starvation;
+        this.stalls = stalls;
         this.leaseShedder = leaseShedder;
         this.comparisons = comparisons;
         this.background = background;
@@ -86,6 +90,7 @@ public final class Mending {
     }
 
     public void tick() {
+        stalls.tick();
         replicas.all().stream().filter(Replica::isStranded).toList().forEach(this::rescue);
 
         boolean urgent = requested;

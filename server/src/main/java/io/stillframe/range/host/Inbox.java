@@ -8,6 +8,7 @@ import io.stillframe.range.apply.LogRoom;
 import io.stillframe.range.compare.Comparisons;
 import io.stillframe.range.copy.CopyReceiver;
 import io.stillframe.range.copy.CopySender;
+import io.stillframe.range.copy.Stalls;
 import io.stillframe.range.copy.Starvation;
 import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.range.peer.Liveness;
@@ -48,6 +49,7 @@ final class Inbox {
     private final TimeExchange timeExchange;
     private final LogRoom room;
     private final Starvation starvation;
+    private final Stalls stalls;
     private final PerLoop<Applier> appliers;
     private final Tombstones tombstones;
     private final Merges merges;
@@ -63,6 +65,7 @@ final class Inbox {
             TimeExchange timeExchange,
             LogRoom room,
             Starvation starvation,
+            Stalls stalls,
             PerLoop<Applier> appliers,
             Tombstones tombstones,
             Merges merges,
@@ -82,6 +85,7 @@ final class Inbox {
         this.timeExchange = timeExchange;
         this.room = room;
         this.starvation = starvation;
+        this.stalls = stalls;
         this.appliers = appliers;
         this.tombstones = tombstones;
         this.merges = merges;
@@ -182,6 +186,11 @@ final class Inbox {
                 copySender.onReply(reply);
                 copyReceiver.onReply(from, reply);
             }
+            case PeerMessage.Obsolete obsolete
+            when replica == null && obsolete.current().id() == obsolete.rangeId() -> {
+                stalls.onAbsent(obsolete.current());
+                comparisons.onAbsent(from, obsolete.rangeId(), replicas.parentOf(obsolete.current()));
+            }
             case ForRange _ when replica == null -> absentRanges.answer(from, message);
             case ForRaft raft -> onRaftMessage(from, replica, raft.message());
             case PeerMessage.Obsolete obsolete -> onDescriptor(from, replica, obsolete.current());
@@ -192,6 +201,7 @@ final class Inbox {
                 }
             }
             case PeerMessage.OfHash ofHash -> comparisons.onMessage(from, replica, ofHash);
+            case PeerMessage.CopyRequest request -> stalls.onRequest(from, replica, request);
             case PeerMessage.SealRequest request -> replica.seal(request.timestamp());
             case PeerMessage.FreezeRequest request -> merges.onFreezeRequest(from, replica, request);
             case PeerMessage.Frozen frozen -> merges.onFrozen(replica, frozen);
@@ -254,6 +264,6 @@ final class Inbox {
     private boolean lacksRoomFor(Replica replica, RaftMessage message) {
         return message instanceof RaftMessage.Append append
                 && replica.descriptor().holdsKeys()
-                && room.turnsAway(append, replica.log);
+                && room.turnsAway(append, replica.log, replica.isStalled());
     }
 }

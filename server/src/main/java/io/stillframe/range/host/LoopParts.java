@@ -24,6 +24,7 @@ import io.stillframe.range.compare.Quarantine;
 import io.stillframe.range.copy.CopyReceiver;
 import io.stillframe.range.copy.CopySender;
 import io.stillframe.range.copy.Mending;
+import io.stillframe.range.copy.Stalls;
 import io.stillframe.range.copy.Starvation;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerMessage;
@@ -166,6 +167,10 @@ final class LoopParts implements Replica.Events {
                 shared.background,
                 leaseShedder,
                 comparisons);
+        Workshop shop = new Workshop(
+                node, replicas, shared.store, writer, shared.background, shared.damage, flusher, lifecycle, clock);
+        Stalls stalls =
+                new Stalls(services, replicas, shared.room, shop::readThrough, () -> config.hasReached(Release.V0_7_1));
         Starvation starvation = new Starvation(loop);
         copyReceiver = new CopyReceiver(
                 services,
@@ -174,6 +179,7 @@ final class LoopParts implements Replica.Events {
                 writer,
                 shared.room,
                 starvation,
+                stalls,
                 flusher,
                 shared.background,
                 lifecycle);
@@ -184,6 +190,7 @@ final class LoopParts implements Replica.Events {
                 scheduler,
                 shared.damage,
                 starvation,
+                stalls,
                 leaseShedder,
                 comparisons,
                 shared.background);
@@ -194,6 +201,7 @@ final class LoopParts implements Replica.Events {
                 shared.timeExchange,
                 shared.room,
                 starvation,
+                stalls,
                 appliers,
                 tombstones,
                 merges,
@@ -209,8 +217,7 @@ final class LoopParts implements Replica.Events {
         requests = new Transactions(
                 services, replicas, ofOneRange, shared.store, writer, config.courier(), config::hasReached);
         leases = new HeldLeases(replicas, clock);
-        repairs = new LocalRepairs(new Workshop(
-                node, replicas, shared.store, writer, shared.background, shared.damage, flusher, lifecycle, clock));
+        repairs = new LocalRepairs(shop);
         timelines = new LocalTimelines(node, replicas, clock, shared.services.timelines(), shared.timeExchange);
     }
 

@@ -116,6 +116,7 @@ public final class PeerCodec {
             }
             case PeerMessage.Chosen chosen -> out.writeByte(34).writeBoolean(chosen.wantsLead());
             case PeerMessage.Objection _ -> out.writeByte(35);
+            case PeerMessage.CopyRequest request -> out.writeByte(36).writeSpan(request.span());
             case CopyOffer offer -> {
                 out.writeByte(7).writeLong(offer.copyId());
                 out.writeBytes(offer.state()).writeLong(offer.gcThreshold());
@@ -164,6 +165,7 @@ public final class PeerCodec {
             case 33 -> new HashVerdict(id, in.readVarint(), in.readVarint(), in.readLong(), in.readEnum(FINDINGS));
             case 34 -> new PeerMessage.Chosen(id, in.readBoolean());
             case 35 -> new PeerMessage.Objection(id);
+            case 36 -> new PeerMessage.CopyRequest(id, in.readSpan());
             case 10 ->
                 new CopyFile(
                         id,

@@ -1,6 +1,7 @@
 package io.stillframe.range.peer;
 
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.clock.Readings;
@@ -96,6 +97,9 @@ public sealed interface PeerMessage {
         /** Some differ, and no majority agrees so far. */
         DISPUTED
     }
+
+    /** From a stalled replica of this span: asks for a copy though the range may not be able to spare it. New in 0.7.1. */
+    record CopyRequest(long rangeId, Span span) implements ForRange {}
 
     sealed interface OfCopy extends ForRange {}
 

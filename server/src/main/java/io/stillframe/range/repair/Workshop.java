@@ -1,6 +1,9 @@
 package io.stillframe.range.repair;
 
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.Page;
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -44,6 +47,7 @@ public record Workshop(
         ClusterClock clock) {
 
     private static final int REPLAY_BYTES = 1 << 20;
+    private static final PageLimits READ_STEP = new PageLimits(1 << 20, 8 << 10);
 
     <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> action) {
         return CompletableFuture.supplyAsync(action, node.loop()).thenCompose(Function.identity());
@@ -51,6 +55,20 @@ public record Workshop(
 
     <T> CompletableFuture<T> read(Supplier<T> reading) {
         return Futures.on(node.loop(), CompletableFuture.supplyAsync(() -> damage.read(reading), background));
+    }
+
+    /** Reads the span's whole history in the store, and fails if any of it is damaged. */
+    public CompletableFuture<Void> readThrough(Span span) {
+        return walk(
+                Cursor.at(span.start()),
+                from -> read(() -> pageOf(span, from)).<@Nullable Cursor>thenApply(Page::resume));
+    }
+
+    private Page pageOf(Span span, Cursor from) {
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            return snapshot.read(
+                    from, span.end(), Selection.history(snapshot.gcThreshold(), Long.MAX_VALUE), READ_STEP);
+        }
     }
 
     <T> CompletableFuture<T> askWriter(Function<RangeStore, T> question) {

@@ -51,6 +51,18 @@ public final class ReplicaTable {
         return index >= 0 && table.replicas()[index].shape().span().end().equals(key) ? table.replicas()[index] : null;
     }
 
+    /** The replica with data that has yet to apply the split which made this range. */
+    public @Nullable Replica parentOf(RangeDescriptor range) {
+        Replica found = range.holdsKeys() ? floor(range.span().start()) : null;
+        return found != null
+                        && found.id != range.id()
+                        && found.hasData()
+                        && found.shape().span().contains(range.span().start())
+                        && found.shape().generation() < range.generation()
+                ? found
+                : null;
+    }
+
     /** The replicas of user keys, in key order. */
     public List<Replica> inKeyOrder() {
         return Arrays.asList(byKey.replicas());

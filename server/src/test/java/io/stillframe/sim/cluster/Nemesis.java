@@ -2,7 +2,6 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.meta.Admin;
-import io.stillframe.range.DamageWatch.Needs;
 import io.stillframe.sim.Partitions;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
@@ -49,9 +48,6 @@ final class Nemesis {
     private final World world;
     private final Simulator simulator;
 
-    /** The faults can leave a range with one usable replica, which nothing can confirm. */
-    private final TrustingOperator operator;
-
     private final Terminal terminal;
     private final RandomGenerator random;
     private final List<Host> hosts;
@@ -68,8 +64,6 @@ final class Nemesis {
         this.world = world;
         this.hosts = hosts;
         simulator = world.simulator();
-        operator =
-                new TrustingOperator(simulator, terminal, hosts, Needs::uncompared, "uncompared leaders vouched for");
         random = simulator.random();
         machines = Stream.concat(
                         hosts.stream().map(host -> host.machine), users.stream().map(Application::machine))
@@ -117,7 +111,6 @@ final class Nemesis {
             host.disk().log.cancelSyncFailure();
             host.startIfDown();
         }
-        operator.start();
     }
 
     void beforeEachClockJump(Runnable listener) {
