@@ -1,19 +1,27 @@
 # A pause that no clock counts lets a lease run on
 
-**Open.**
+**Open** for the order of stamps, which cannot be fixed.
 
-**Found by** reading. `LeaseTest.aLeaseRunsOutInAPauseThatNoClockCounts` shows it in the simulator, and is expected to fail.
+**Found by** reading, and shown in the simulator.
 
 On real processes of 0.7.0 we stopped each of three nodes twice, and set its clocks back by the pause with `faketime`. None of 48 reads was stale. That proves little:
 we did not check that `faketime` reaches the steady clock, which calls libc directly.
 
 **Cause.** A leader reads alone while its steady clock says that its lease lasts. If that clock stands still, or is over 6% slow, another node may lead by then.
 
-**Stale reads can be fixed,** by asking a majority for every read. That costs a round trip each, and we had no time to try it. Nothing cheaper is sure: until a message
-arrives, a node whose pause was hidden is in just the state of one that never paused.
+The same lease let it call a written range quiet, for feeds and continuous backup, and tell a participant that its successor's transaction was aborted.
+
+**Fix.** [Followers confirm the lease](../confirmed-reads.md) for each of those answers, and for "now". Nothing cheaper is sure: until a message arrives, a node whose
+pause was hidden is in just the state of one that never paused.
+
+**In a mixed cluster** leaders go by their clocks, as before.
+
+**Tests.** `LeaseTest.aLeaderAnswersNoReadAfterAPauseThatNoClockCounts` and the three after it, and the `pauses` scenario.
+
+**Cost.** Every read of the newest state takes one or two round trips to the nearest follower.
 
 **The order of stamps cannot,** while both sides of a partition write. Let a client write on one side, and then another client on the other. No message passes between the leaders,
 so each stamp depends only on that side's clocks. With no bound on their rates, either can be the higher. Only asking one common majority for every stamp would do, and that
-stops [the other side](../cluster-clock.md#what-any-cure-must-pay).
+stops [the other side](../cluster-clock.md#what-any-cure-must-pay). `WriteOrderTest.aPauseThatNoClockCountsKeepsTheOrder` is expected to fail.
 
 **Also open.** No seed catches a missing [wait for unsaved time](../one-machine-stays-off.md#tests).

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateway's own node, for answers that need no message. Any thread may call it. */
 public interface OwnNode {
-    /** The key's newest version, or null unless this node holds its lease and has it in memory. */
+    /** The key's newest version, or null unless this node has it in memory, and need ask no follower. */
     @Nullable
     Version latestAtHand(Key key);
 

@@ -126,7 +126,7 @@ public final class Node implements Self, OwnNode {
     @Override
     public @Nullable Version latestAtHand(Key key) {
         Ranges ranges = ranges();
-        return ranges == null ? null : ranges.latestAtHand(key);
+        return ranges == null || !ranges.readsAlone(key) ? null : ranges.latestAtHand(key);
     }
 
     @Override

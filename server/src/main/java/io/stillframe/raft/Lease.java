@@ -1,6 +1,9 @@
 package io.stillframe.raft;
 
-/** The promises that let a leader read without asking anyone. Immutable, so any thread may check it. */
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+
+/** The promises that keep any other leader from being elected. Immutable, so any thread may check it. */
 public final class Lease {
     private final Promises promises;
     private final int[] followers;
@@ -16,9 +19,20 @@ public final class Lease {
 
     /** Whether no other leader can have been elected by now, provided that this one has not stepped down. */
     public boolean isValid() {
+        return restsOn(promises::heldFrom);
+    }
+
+    public void forEachFollower(IntConsumer action) {
+        for (int follower : followers) {
+            action.accept(follower);
+        }
+    }
+
+    /** Whether enough followers' promises, whose epochs the function gives, are those of this lease. */
+    public boolean restsOn(IntToLongFunction epochOf) {
         int missing = followersNeeded;
         for (int i = 0; i < followers.length && missing > 0; i++) {
-            if (epochs[i] != Promises.NO_EPOCH && promises.heldFrom(followers[i]) == epochs[i]) {
+            if (epochs[i] != Promises.NO_EPOCH && epochOf.applyAsLong(followers[i]) == epochs[i]) {
                 missing--;
             }
         }

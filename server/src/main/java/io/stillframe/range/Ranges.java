@@ -26,6 +26,9 @@ public interface Ranges {
     @Nullable
     Version latestAtHand(Key key);
 
+    /** Whether {@link #latestAtHand} may be given to a client. Otherwise followers must first confirm the lease. */
+    boolean readsAlone(Key key);
+
     /** Takes a frame that a peer gave to its {@link Peers#send}, and gives it back decoded. */
     PeerFrame receive(byte[] frame);
 

@@ -6,8 +6,8 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Times a get, if it is given to {@link Ranges#serve} as the reply. A wait for writes in flight is left out: it tells of
- * the writes' latency, and would hide a change in that of reads.
+ * Times a get, if it is given to {@link Ranges#serve} as the reply. A wait for writes in flight or for followers is left out: it
+ * tells of the writes' latency, and would hide a change in that of reads.
  */
 public final class ReadTimer implements Consumer<Response> {
     private final LongSupplier nanoTime;
@@ -22,7 +22,7 @@ public final class ReadTimer implements Consumer<Response> {
         startNanos = nanoTime.getAsLong();
     }
 
-    public void onEarlierWritesApplied() {
+    public void onWaitEnded() {
         startNanos = nanoTime.getAsLong();
     }
 

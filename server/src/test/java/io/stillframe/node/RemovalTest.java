@@ -53,7 +53,9 @@ class RemovalTest {
             cluster.call(new Admin.DrainNode(leaving.id(), false));
             cluster.eventually(
                     "the drain",
-                    () -> cluster.result(leaving.node.ranges().replicas()).isEmpty());
+                    () -> cluster.result(leaving.node.ranges().replicas()).isEmpty()
+                            && cluster.status().nodes().stream()
+                                    .anyMatch(node -> node.id() == leaving.id() && node.replicas() == 0));
             cluster.call(new Admin.RemoveNode(leaving.id()));
             for (int i = 0; i < 200; i++) {
                 cluster.nodes.subList(0, staying).forEach(node -> cluster.send(node, new Now()));

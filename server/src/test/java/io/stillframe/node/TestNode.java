@@ -125,6 +125,10 @@ final class TestNode implements NodeConfig.Listener {
         process.suspend(duration.toNanos());
     }
 
+    void freezeUnseen(Duration duration) {
+        process.pauseUnseen(duration.toNanos());
+    }
+
     void freeze(Duration duration) {
         process.pause(duration.toNanos());
     }

@@ -4,16 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.TryId;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.sim.SimFolder;
 import io.stillframe.storage.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -61,18 +62,57 @@ class LeaseTest {
     }
 
     @Test
-    void aLeaseRunsOutInAPauseThatNoClockCounts() {
+    void aLeaderAnswersNoReadAfterAPauseThatNoClockCounts() {
+        TestNode former = replaceInAHiddenPause();
+
+        List<CompletableFuture<Response>> answers = Stream.of(
+                        TestCluster.latest("k"),
+                        new Request.Get(List.of(Key.of("a"), Key.of("k")), Request.LATEST, true),
+                        new Request.Time(Key.of("k")))
+                .map(request -> cluster.send(former, request))
+                .toList();
+
+        assertThat(former.ranges.readsAlone(Key.of("k"))).isFalse();
+        assertThat(answers).map(cluster::await).hasOnlyElementsOfType(Response.Redirect.class);
+    }
+
+    @Test
+    void norDoesItSayThatATransactionOfItsSuccessorWasAborted() {
+        TestNode former = replaceInAHiddenPause();
+
+        assertThat(cluster.await(cluster.send(former, new Request.Inquire(new TryId(7, 1), Key.of("k")))))
+                .isInstanceOf(Response.Redirect.class);
+    }
+
+    @Test
+    void norDoesItTellTheTimeForItsFormerKeys() {
+        assertThat(cluster.await(replaceInAHiddenPause().ranges.presentOfLeases())
+                        .spans())
+                .isEmpty();
+    }
+
+    @Test
+    void aReadOutlastsLostQuestionsAndADeadFollower() {
+        cluster.put("k", "kept");
+        cluster.cutOff(3);
+        cluster.lose((_, message) -> message instanceof PeerMessage.PromiseQuery);
+        CompletableFuture<Response> get = cluster.send(cluster.node(1), TestCluster.latest("k"));
+        cluster.run(200);
+        assertThat(get).isNotDone();
+
+        cluster.lose((_, _) -> false);
+
+        assertThat(cluster.await(get)).isInstanceOf(Response.Values.class);
+    }
+
+    private TestNode replaceInAHiddenPause() {
         cluster.put("k", "old");
         cluster.cutOff(1);
         cluster.node(1).process.pauseUnseen(Duration.ofSeconds(3).toNanos());
         cluster.run(3100);
-
-        assertThat(List.of(cluster.node(2), cluster.node(3))).anyMatch(node -> cluster.holdsLease(node, "k"));
-        KnownIssue.expectedToFail(
-                "former lease",
-                () -> assertThat(cluster.holdsLease(cluster.node(1), "k"))
-                        .as("former lease")
-                        .isFalse());
+        cluster.put("k", "new");
+        assertThat(cluster.holdsLease(cluster.node(1), "k")).isTrue();
+        return cluster.node(1);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
+import io.stillframe.range.peer.PeerMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,15 +38,27 @@ class OrderOfReadsTest {
     }
 
     @Test
-    void aGetWaitsForNoWriteOfAnotherKeyAndForNoLaterOneOfItsOwn() {
-        cluster.put("k", "old");
+    void aGetWaitsForNoWriteOfAnotherKey() {
         cluster.put("other", "kept");
+        cluster.lose((_, message) -> message instanceof PeerMessage.ForRaft);
+        CompletableFuture<Response> write = cluster.send(cluster.leader("k"), putting("k", "earlier"));
+        cluster.run(10);
+
+        CompletableFuture<Response> get = cluster.send(cluster.leader("k"), TestCluster.latest("other"));
+        cluster.run(2);
+
+        assertThat(valueIn(get.getNow(null))).isEqualTo("kept");
+        assertThat(write).isNotDone();
+    }
+
+    @Test
+    void aGetWaitsForNoLaterWriteOfItsOwnKey() {
+        cluster.put("k", "old");
         TestNode leader = cluster.leader("k");
         cluster.delay(Duration.ofMillis(50));
         cluster.send(leader, putting("k", "earlier"));
         cluster.run(10);
 
-        assertThat(cluster.send(leader, TestCluster.latest("other"))).isDone();
         assertThat(leader.ranges.latestAtHand(Key.of("k"))).isNull();
         CompletableFuture<Response> get = cluster.send(leader, TestCluster.latest("k"));
         cluster.run(50);
@@ -109,8 +122,9 @@ class OrderOfReadsTest {
         cluster.run(5000);
         cluster.moveLease("k", deposed.id);
 
-        assertThat(valueIn(cluster.send(deposed, TestCluster.latest("k")).getNow(null)))
-                .isEqualTo("old");
+        CompletableFuture<Response> get = cluster.send(deposed, TestCluster.latest("k"));
+        cluster.run(2);
+        assertThat(valueIn(get.getNow(null))).isEqualTo("old");
     }
 
     @Test

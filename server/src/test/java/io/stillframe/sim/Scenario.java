@@ -8,6 +8,7 @@ import io.stillframe.node.ContentionScenario;
 import io.stillframe.node.CostScenario;
 import io.stillframe.node.CrowdedScenario;
 import io.stillframe.node.OutageScenario;
+import io.stillframe.node.PauseScenario;
 import io.stillframe.node.RightsScenario;
 import io.stillframe.node.TimeScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
@@ -73,6 +74,8 @@ public enum Scenario {
     OUTAGE,
     /** Whole nodes that lose power again and again, while clients only ask for the time. */
     TIME,
+    /** Whole nodes that are paused without their steady clocks' counting it. */
+    PAUSES,
     /** Whole nodes that are all killed after splits and merges, and replay their ranges at different speeds. */
     REPLAY,
     /** Whole nodes that are paused or killed just as an operator's command is on its way. */
@@ -120,6 +123,7 @@ public enum Scenario {
             case COLLECTION -> new CollectionScenario(simulator).run();
             case OUTAGE -> new OutageScenario(simulator).run();
             case TIME -> new TimeScenario(simulator).run();
+            case PAUSES -> new PauseScenario(simulator).run();
             case REPLAY -> new ReplayScenario(simulator).run();
             case REPAIR -> new RepairScenario(simulator, SlowClocks.NONE).run();
             case MISTIMED -> new RepairScenario(simulator, SlowClocks.SOME_SURVIVORS).run();

@@ -7,6 +7,11 @@ import org.junit.jupiter.api.Test;
 /** A quick, fixed set of seeds. {@code bench/simulate --scenario time} runs many. */
 class TimeSimulationTest {
     @Test
+    void aPauseThatNoClockCountsGivesNoStaleAnswer() {
+        assertThat(Scenario.PAUSES.eventsOfFirst(8)).contains("reads answered");
+    }
+
+    @Test
     void noTimeThatIsShownIsStaleOrComesAgain() {
         assertThat(Scenario.TIME.eventsOfFirst(12))
                 .contains(

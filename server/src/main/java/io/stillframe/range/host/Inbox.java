@@ -28,6 +28,7 @@ import io.stillframe.range.reshape.AbsentRanges;
 import io.stillframe.range.reshape.Lifecycle;
 import io.stillframe.range.reshape.Merges;
 import io.stillframe.range.reshape.Tombstones;
+import io.stillframe.range.serve.Confirmations;
 import io.stillframe.range.state.Tombstone;
 import io.stillframe.runtime.Loop;
 import io.stillframe.wal.Wal;
@@ -58,6 +59,7 @@ final class Inbox {
     private final Lifecycle lifecycle;
     private final CopyReceiver copyReceiver;
     private final Comparisons comparisons;
+    private final Confirmations confirmations;
 
     Inbox(
             ReplicaServices services,
@@ -73,7 +75,8 @@ final class Inbox {
             CopySender copySender,
             Lifecycle lifecycle,
             CopyReceiver copyReceiver,
-            Comparisons comparisons) {
+            Comparisons comparisons,
+            Confirmations confirmations) {
         this.nodesLoop = services.node().loop();
         this.loops = services.loops();
         this.replicas = replicas;
@@ -94,10 +97,15 @@ final class Inbox {
         this.lifecycle = lifecycle;
         this.copyReceiver = copyReceiver;
         this.comparisons = comparisons;
+        this.confirmations = confirmations;
     }
 
     /** Any thread. A frame that only replicates is divided among the range loops, as its sender might have divided it. */
     void deliver(PeerFrame frame) {
+        if (frame.messages().size() == 1 && frame.messages().getFirst() instanceof PeerMessage.OfConfirmation) {
+            loops.any().strand().execute(() -> onConfirmation(frame));
+            return;
+        }
         if (loops.all().size() == 1
                 || !frame.messages().stream().allMatch(Inbox::replicates)
                 || frame.messages().isEmpty()) {
@@ -118,6 +126,15 @@ final class Inbox {
     private static boolean replicates(PeerMessage message) {
         return message instanceof ForRaft(long _, RaftMessage sent)
                 && (sent instanceof RaftMessage.Append || sent instanceof RaftMessage.AppendReply);
+    }
+
+    /** These come with every round trip, so they must not stop all range loops. */
+    private void onConfirmation(PeerFrame frame) {
+        if (liveness.isRoutine(frame)) {
+            onFrame(frame);
+        } else {
+            nodesLoop.execute(() -> onFrame(frame));
+        }
     }
 
     private void onShare(PeerFrame share) {
@@ -153,6 +170,8 @@ final class Inbox {
                     liveness.onPromise(frame, promise);
                     vouching.onAnswer(frame.from());
                 }
+                case PeerMessage.PromiseQuery query -> liveness.onQuery(frame, query);
+                case PeerMessage.PromiseAnswer answer -> confirmations.onAnswer(frame.from(), answer);
                 case PeerMessage.TimeQuery query -> timeExchange.onQuery(frame, query);
                 case PeerMessage.TimeAnswer answer -> timeExchange.onAnswer(frame.from(), answer);
                 case ForRange forRange -> {

@@ -48,6 +48,7 @@ import io.stillframe.range.reshape.Lifecycle;
 import io.stillframe.range.reshape.Merges;
 import io.stillframe.range.reshape.RangeChanger;
 import io.stillframe.range.reshape.Tombstones;
+import io.stillframe.range.serve.Confirmations;
 import io.stillframe.range.serve.EarlyReads;
 import io.stillframe.range.serve.HeldLeases;
 import io.stillframe.range.serve.LocalTimelines;
@@ -86,6 +87,7 @@ final class LoopParts implements Replica.Events {
     final CopyReceiver copyReceiver;
     final Mending mending;
     final Inbox inbox;
+    final Confirmations confirmations;
     final Reads reads;
     final Requests ofOneRange;
     final Transactions requests;
@@ -195,6 +197,8 @@ final class LoopParts implements Replica.Events {
                 comparisons,
                 shared.background);
         AbsentRanges absent = new AbsentRanges(services, replicas.replay, tombstones, earlyProbes);
+        confirmations = new Confirmations(
+                services.loops().any().strand(), shared.outbox, () -> config.hasReached(Release.V0_7_1));
         inbox = new Inbox(
                 services,
                 replicas,
@@ -209,14 +213,21 @@ final class LoopParts implements Replica.Events {
                 copySender,
                 lifecycle,
                 copyReceiver,
-                comparisons);
+                comparisons,
+                confirmations);
 
-        reads = new Reads(node, replicas, shared.store, clock, mending);
+        reads = new Reads(node, replicas, shared.store, clock, mending, confirmations);
         ofOneRange = new Requests(
-                services, replicas, shared.store, reads, new EarlyReads(node, replicas, shared.store), shared.room);
+                services,
+                replicas,
+                shared.store,
+                reads,
+                new EarlyReads(node, replicas, shared.store),
+                shared.room,
+                confirmations);
         requests = new Transactions(
                 services, replicas, ofOneRange, shared.store, writer, config.courier(), config::hasReached);
-        leases = new HeldLeases(replicas, clock);
+        leases = new HeldLeases(replicas, clock, confirmations);
         repairs = new LocalRepairs(shop);
         timelines = new LocalTimelines(node, replicas, clock, shared.services.timelines(), shared.timeExchange);
     }

@@ -153,6 +153,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
         shared.services.wal().setOnlyCopy(soleVoter);
         diskHangs = !shared.services.health().isHealthy();
         shared.services.liveness().tick();
+        parts.confirmations.tick();
         parts.timelines.tick();
         vouching.tick();
         parts.comparisons.tick();
@@ -233,6 +234,12 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     @Override
+    public boolean readsAlone(Key key) {
+        Replica replica = replicas.floor(key);
+        return replica != null && parts.confirmations.uphold(replica.view(), parts.confirmations.round());
+    }
+
+    @Override
     public PeerFrame receive(byte[] bytes) {
         PeerFrame frame = PeerCodec.read(bytes);
         parts.inbox.deliver(frame);
@@ -276,7 +283,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     @Override
     public CompletableFuture<Activity> activity(long from, long to) {
-        return CompletableFuture.supplyAsync(() -> parts.leases.activity(from, to), node.loop());
+        return parts.leases.activity(from, to, node.loop());
     }
 
     @Override

@@ -273,6 +273,13 @@ public final class Liveness implements Promises, Heartbeats {
         outbox.sendNow(frame.from(), Lane.HEARTBEAT, timeExchange.withReadings(frame, promise));
     }
 
+    /** A range loop may call this. */
+    public void onQuery(PeerFrame frame, PeerMessage.PromiseQuery query) {
+        long epoch = isStranger(frame) ? NO_EPOCH : givenTo(frame.from());
+        outbox.sendNow(
+                frame.from(), Lane.HEARTBEAT, new PeerMessage.PromiseAnswer(frame.incarnation(), query.round(), epoch));
+    }
+
     public void onPromise(PeerFrame frame, Promise promise) {
         int from = frame.from();
         Peer peer = peers.get(from);

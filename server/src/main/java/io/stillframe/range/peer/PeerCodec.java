@@ -20,6 +20,8 @@ import io.stillframe.range.peer.PeerMessage.HashVerdict;
 import io.stillframe.range.peer.PeerMessage.Heartbeat;
 import io.stillframe.range.peer.PeerMessage.Obsolete;
 import io.stillframe.range.peer.PeerMessage.Promise;
+import io.stillframe.range.peer.PeerMessage.PromiseAnswer;
+import io.stillframe.range.peer.PeerMessage.PromiseQuery;
 import io.stillframe.range.peer.PeerMessage.RejoinGrant;
 import io.stillframe.range.peer.PeerMessage.RejoinRequest;
 import io.stillframe.range.peer.PeerMessage.SealRequest;
@@ -64,6 +66,11 @@ public final class PeerCodec {
                 out.writeByte(11).writeLong(answer.incarnation()).writeLong(answer.sentNanos());
                 ReadingsCodec.write(out, answer.readings());
             }
+            case PromiseQuery query -> out.writeByte(12).writeVarint(query.round());
+            case PromiseAnswer answer -> {
+                out.writeByte(13).writeLong(answer.incarnation());
+                out.writeVarint(answer.round()).writeLong(answer.epoch());
+            }
             case Heartbeat beat -> {
                 out.writeByte(2).writeLong(beat.sentNanos()).writeLong(beat.wallNanos());
                 out.writeBoolean(beat.sharesRanges()).writeBoolean(beat.refusesLeases());
@@ -82,6 +89,8 @@ public final class PeerCodec {
             case 3 -> new Promise(in.readLong(), in.readLong(), in.readLong(), in.readVarint());
             case 10 -> new TimeQuery(in.readLong());
             case 11 -> new TimeAnswer(in.readLong(), in.readLong(), ReadingsCodec.read(in));
+            case 12 -> new PromiseQuery(in.readVarint());
+            case 13 -> new PromiseAnswer(in.readLong(), in.readVarint(), in.readLong());
             default -> throw ByteReader.malformed("unknown node message");
         };
     }

@@ -11,6 +11,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
+import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -36,10 +37,15 @@ final class Present {
     private final WaitingRoom room;
     private final PerLoop<CommitWait> commitWaits;
 
-    Present(ReplicaTable replicas, ClusterClock clock, WaitingRoom room, PerLoop<CommitWait> commitWaits) {
+    Present(
+            ReplicaTable replicas,
+            ClusterClock clock,
+            WaitingRoom room,
+            PerLoop<CommitWait> commitWaits,
+            Confirmations confirmations) {
         this.replicas = replicas;
         this.clock = clock;
-        this.leases = new HeldLeases(replicas, clock);
+        this.leases = new HeldLeases(replicas, clock, confirmations);
         this.room = room;
         this.commitWaits = commitWaits;
     }
@@ -56,7 +62,11 @@ final class Present {
     }
 
     CompletableFuture<LeaseTime> ofLeases() {
-        LeaseTime time = leases.timeFrom(clock.present());
+        return leases.confirm().thenComposeAsync(this::ofLeases, LoopThread.currentLoop());
+    }
+
+    private CompletableFuture<LeaseTime> ofLeases(long round) {
+        LeaseTime time = leases.timeFrom(clock.present(), round);
         Replica liveliest = liveliestLeaseholder();
         if (time.timestamp() == ClusterClock.UNKNOWN || liveliest == null) {
             return CompletableFuture.completedFuture(UNKNOWN);

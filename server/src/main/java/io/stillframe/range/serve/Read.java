@@ -13,10 +13,17 @@ import java.util.List;
  * @param passed what the clock showed before the earlier writes were looked up, if the answer is to state its validity
  * @param outlines whether the values may be left out, so that their size does not matter
  * @param arrivedBy cluster time had not passed this when the read arrived
+ * @param round in which its leases must be upheld; see {@link Confirmations}
  */
-record Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, boolean outlines, long arrivedBy) {
-    Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, boolean outlines) {
-        this(request, passed, earlier, outlines, Long.MAX_VALUE);
+record Read(
+        Request request,
+        ClusterClock.Passed passed,
+        EarlierWrites earlier,
+        boolean outlines,
+        long arrivedBy,
+        long round) {
+    Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, boolean outlines, long round) {
+        this(request, passed, earlier, outlines, Long.MAX_VALUE, round);
     }
 
     /** It must wait for the transactions that may commit at or below this. */
@@ -28,13 +35,18 @@ record Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, 
     Read afterHolds(ClusterClock clock, ReplicaTable replicas) {
         long bound = clock.mayStampWrites() ? Math.min(arrivedBy, clock.stamp()) : arrivedBy;
         long upTo = asOf(request) == Request.LATEST ? bound : asOf(request);
-        return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound);
+        return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound, round);
     }
 
     /** The same read, to go on once a range is sealed at a deadline. Later deadlines cannot hold it up again and again. */
     Read afterDeadline(long deadline, ClusterClock clock) {
         return new Read(
-                request, passed, EarlierWrites.NONE, outlines, Math.max(deadline, Math.min(arrivedBy, clock.latest())));
+                request,
+                passed,
+                EarlierWrites.NONE,
+                outlines,
+                Math.max(deadline, Math.min(arrivedBy, clock.latest())),
+                round);
     }
 
     /** The timestamp that a read asks for. */
@@ -51,6 +63,10 @@ record Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, 
      * only earlier writes can lie below it. A user's does, since it may be in no log, and a power cut can set time back.
      */
     long sealNeeded() {
+        return sealNeededBy(request);
+    }
+
+    static long sealNeededBy(Request request) {
         return request instanceof Request.Get get && get.isReread() ? 0 : asOf(request);
     }
 

@@ -13,18 +13,22 @@ import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogForm;
 import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a read may be answered, and has {@link Reads} answer it. Most are answered on the thread that brought
- * them. The rest go to their replica's loop, to wait for their {@link EarlierWrites}, a lease or a seal.
+ * them, after their {@link Confirmations}. The rest go to their replica's loop, to wait for their {@link EarlierWrites},
+ * a lease or a seal.
  */
 final class ReadPath {
     /** As long as a write may take, since a read that began again would find new writes in flight. */
@@ -38,6 +42,7 @@ final class ReadPath {
     private final WaitingRoom room;
     private final PerLoop<CommitWait> commitWaits;
     private final Present present;
+    private final Confirmations confirmations;
 
     ReadPath(
             ReplicaServices services,
@@ -45,7 +50,9 @@ final class ReadPath {
             Reads reads,
             WaitingRoom room,
             PerLoop<CommitWait> commitWaits,
-            Present present) {
+            Present present,
+            Confirmations confirmations) {
+        this.confirmations = confirmations;
         this.writesPatience = services.node().durationOf(WRITES_PATIENCE);
         this.clock = services.shared().clock();
         this.replicas = replicas;
@@ -75,7 +82,9 @@ final class ReadPath {
             caller.accept(new Response.Redirect(null));
             return;
         }
-        serveAt(replica, new Read(request, passed, EarlierWrites.of(request, replica, replicas), false), caller);
+        // What is sealed is the same under any leader.
+        long round = Read.sealNeededBy(request) == 0 ? confirmations.round() : Confirmations.NO_ROUND;
+        serveAt(replica, new Read(request, passed, EarlierWrites.of(request, replica, replicas), false, round), caller);
     }
 
     private void serveAt(Replica replica, Read read, Consumer<Response> caller) {
@@ -110,16 +119,65 @@ final class ReadPath {
     void lookUp(Replica replica, List<Key> keys, boolean afterEarlierWrites, Consumer<Response> reply) {
         Request get = new Request.Get(keys, Request.LATEST);
         EarlierWrites earlier = afterEarlierWrites ? EarlierWrites.of(get, replica, replicas) : EarlierWrites.NONE;
-        start(replica, new Read(get, ClusterClock.Passed.NOTHING, earlier, true), null, reply);
+        start(replica, new Read(get, ClusterClock.Passed.NOTHING, earlier, true, Confirmations.NO_ROUND), null, reply);
     }
 
     private void start(Replica replica, Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
+        // This comes first, since the earlier writes go on meanwhile.
+        if (awaitsConfirmations(replica, read, timer, reply)) {
+            return;
+        }
         Replica awaited = read.earlier().awaited();
         if (awaited != null) {
             room.admit(awaited, new AfterEarlierWrites(awaited, read, timer, reply));
         } else if (!reads.tryServe(replica, read, reply)) {
             room.submit(new PendingRead(read, reply));
         }
+    }
+
+    /** Its keys may be another replica's by now. */
+    private void startAgain(Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
+        if (timer != null) {
+            timer.onWaitEnded();
+        }
+        Replica replica = replicas.floor(read.request().routingKey());
+        if (replica == null) {
+            reply.accept(new Response.Redirect(null));
+        } else {
+            start(replica, read, timer, reply);
+        }
+    }
+
+    /** If so, the read starts again once it has them. */
+    private boolean awaitsConfirmations(
+            Replica replica, Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
+        List<ReplicaView> views = unconfirmedViews(replica, read);
+        if (views.isEmpty()) {
+            return false;
+        }
+        Executor home = LoopThread.currentLoop();
+        AtomicInteger left = new AtomicInteger(views.size());
+        views.forEach(view -> confirmations.await(view, read.round(), () -> {
+            if (left.decrementAndGet() == 0) {
+                home.execute(() -> startAgain(read, timer, reply));
+            }
+        }));
+        return true;
+    }
+
+    private List<ReplicaView> unconfirmedViews(Replica first, Read read) {
+        List<ReplicaView> views = new ArrayList<>(1);
+        views.add(first.view());
+        if (read.round() != Confirmations.NO_ROUND && read.request() instanceof Request.Get get) {
+            for (Key key : get.keys()) {
+                Replica next = views.getLast().shape().span().contains(key) ? null : replicas.floor(key);
+                if (next != null && next.view().serves(key)) {
+                    views.add(next.view());
+                }
+            }
+        }
+        views.removeIf(view -> !confirmations.areAwaitedBy(view, read.round()));
+        return views;
     }
 
     /**
@@ -150,26 +208,13 @@ final class ReadPath {
             if (read.earlier().awaited() == awaited) {
                 return false;
             }
-            home.execute(this::goOn);
+            home.execute(() -> startAgain(read, timer, reply));
             return true;
         }
 
         @Override
         public boolean isConfined() {
             return true;
-        }
-
-        /** Its keys may be another replica's by now. */
-        private void goOn() {
-            if (timer != null) {
-                timer.onEarlierWritesApplied();
-            }
-            Replica replica = replicas.floor(read.request().routingKey());
-            if (replica == null) {
-                abandon();
-            } else {
-                start(replica, read, timer, reply);
-            }
         }
 
         @Override
@@ -190,7 +235,8 @@ final class ReadPath {
         @Override
         boolean tryAt(Replica replica) {
             replica.seal(notBefore);
-            return reads.tryServe(replica, read, this::answer);
+            return awaitsConfirmations(replica, read, null, this::answer)
+                    || reads.tryServe(replica, read, this::answer);
         }
     }
 

@@ -7,7 +7,7 @@
  *
  * <ol>
  *   <li>A write is marked, then stamped at the clock's upper bound, and answered once the lower bound has passed its stamp.
- *   <li>A read of the newest state notes its keys' marks as it arrives, waits until those are applied, and then checks the
+ *   <li>A read of the newest state notes its keys' marks as it arrives, waits until those are applied, and has followers confirm the
  *       lease. So it has every write that is stamped up to its arrival. It is answered once its versions have passed too.
  *   <li>"Now" is at or above the newest stamp that a leaseholder has logged, and is shown once it has passed for good. A
  *       read as of a timestamp waits for a seal.
@@ -22,7 +22,7 @@
  *   <tr><th>A rule about</th><th>Belongs in</th></tr>
  *   <tr><td>Which path a kind of request takes</td><td>{@code Requests}</td></tr>
  *   <tr><td>Waiting for a leader, and redirects</td><td>{@code WaitingRoom}</td></tr>
- *   <tr><td>What a read waits for</td><td>{@code EarlierWrites}, {@code ReadPath}</td></tr>
+ *   <tr><td>What a read waits for</td><td>{@code EarlierWrites}, {@code Confirmations}, {@code ReadPath}</td></tr>
  *   <tr><td>What a read shows, and for how long that holds</td><td>{@code Reads}, {@code SnapshotGet}, {@code Read}</td></tr>
  *   <tr><td>When a get shows that a key has expired</td><td>{@code Expiry}</td></tr>
  *   <tr><td>Conditions that only the leader can evaluate</td><td>{@code Watches}</td></tr>

@@ -82,7 +82,19 @@ final class Inquiries {
             } else if (live) {
                 reply.accept(new Response.Done(view.appliedAt(), view.served()));
             } else {
+                answerAborted(replica, view, inquiry, reply);
+            }
+        });
+    }
+
+    /** A later leader's try is unknown here too, and may have committed. */
+    private void answerAborted(Replica replica, ReplicaView view, Request.Inquire inquiry, Consumer<Response> reply) {
+        long round = requests.confirmations.round();
+        requests.confirmations.await(view, round, () -> {
+            if (requests.confirmations.uphold(view, round) && replica.view().continues(view)) {
                 reply.accept(new Response.Written(Request.Resolve.ABORTED, false, List.of()));
+            } else {
+                redirect(inquiry, reply);
             }
         });
     }

@@ -1,0 +1,159 @@
+package io.stillframe.range.serve;
+
+import io.stillframe.raft.Lease;
+import io.stillframe.raft.Promises;
+import io.stillframe.range.peer.Outbox;
+import io.stillframe.range.peer.PeerMessage.PromiseAnswer;
+import io.stillframe.range.peer.PeerMessage.PromiseQuery;
+import io.stillframe.range.peer.Peers.Lane;
+import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has followers confirm that a lease still held after a read arrived. The steady clock cannot show that: a machine may be
+ * paused without its counting, and another node lead meanwhile. A promise that is still in its epoch has never lapsed, so its
+ * giver has voted for nobody. One question thus serves all ranges and reads, and a peer is asked one at a time.
+ *
+ * <p>Questions are numbered. A read notes the next number, its <i>round</i>, and needs answers to that or later ones. Only the first
+ * range loop and the node's loop change this. See {@code journal/confirmed-reads.md}.
+ */
+public final class Confirmations {
+
+    /** The round of a read that needs none. */
+    static final long NO_ROUND = 0;
+
+    private final Outbox outbox;
+    private final Intake intake;
+    private final BooleanSupplier peersAnswer;
+    private final Map<Integer, Follower> followers = new ConcurrentHashMap<>();
+    private List<Wait> waits = new ArrayList<>();
+    private volatile long nextRound = NO_ROUND + 1;
+
+    public Confirmations(Loop loop, Outbox outbox, BooleanSupplier peersAnswer) {
+        this.outbox = outbox;
+        this.intake = new Intake(loop);
+        this.peersAnswer = peersAnswer;
+    }
+
+    /** Any thread. */
+    public long round() {
+        return peersAnswer.getAsBoolean() ? nextRound : NO_ROUND;
+    }
+
+    /** Any thread. Whether the view has a lease, and no other leader had been elected when the round was noted. */
+    public boolean uphold(ReplicaView view, long round) {
+        Lease lease = view.lease();
+        return lease != null && (round == NO_ROUND || lease.restsOn(node -> epochIn(round, node)));
+    }
+
+    /** Any thread. */
+    boolean areAwaitedBy(ReplicaView view, long round) {
+        return !uphold(view, round) && view.holdsLease();
+    }
+
+    /** Any thread. Goes on, on a range loop, once the view's lease is upheld or has lapsed. */
+    public void await(ReplicaView view, long round, Runnable then) {
+        intake.add(() -> {
+            Lease lease = view.lease();
+            if (lease == null || !areAwaitedBy(view, round)) {
+                then.run();
+                return;
+            }
+            Wait wait = new Wait(view, round, then);
+            waits.add(wait);
+            lease.forEachFollower(
+                    node -> followers.computeIfAbsent(node, Follower::new).add(wait));
+        });
+    }
+
+    public void onAnswer(int from, PromiseAnswer answer) {
+        Follower follower = followers.get(from);
+        if (follower != null && answer.incarnation() == outbox.incarnation) {
+            follower.onAnswer(answer);
+        }
+    }
+
+    /** Ends the waits of lapsed leases, and repeats questions that may have been lost. */
+    public void tick() {
+        List<Wait> all = waits;
+        waits = new ArrayList<>();
+        for (Wait wait : all) {
+            if (!wait.tryEnd()) {
+                waits.add(wait);
+            }
+        }
+        followers.values().forEach(Follower::askAgain);
+    }
+
+    private long epochIn(long round, int node) {
+        Follower follower = followers.get(node);
+        PromiseAnswer last = follower == null ? null : follower.last;
+        return last != null && last.round() >= round ? last.epoch() : Promises.NO_EPOCH;
+    }
+
+    private final class Wait {
+        private final ReplicaView view;
+        private final long round;
+        private @Nullable Runnable then;
+
+        Wait(ReplicaView view, long round, Runnable then) {
+            this.view = view;
+            this.round = round;
+            this.then = then;
+        }
+
+        /** Returns whether it is over. */
+        boolean tryEnd() {
+            Runnable due = then;
+            if (due != null && !areAwaitedBy(view, round)) {
+                then = null;
+                due.run();
+            }
+            return then == null;
+        }
+    }
+
+    private final class Follower {
+        private final int node;
+        private final List<Wait> unanswered = new ArrayList<>();
+        private volatile PromiseAnswer last = new PromiseAnswer(0, NO_ROUND, Promises.NO_EPOCH);
+        private long askedRound = NO_ROUND;
+
+        Follower(int node) {
+            this.node = node;
+        }
+
+        void add(Wait wait) {
+            unanswered.add(wait);
+            askIfDue();
+        }
+
+        void onAnswer(PromiseAnswer answer) {
+            if (answer.round() > last.round()) {
+                last = answer;
+                unanswered.removeIf(wait -> wait.tryEnd() || wait.round <= answer.round());
+                askIfDue();
+            }
+        }
+
+        void askAgain() {
+            unanswered.removeIf(wait -> wait.then == null);
+            askedRound = NO_ROUND;
+            askIfDue();
+        }
+
+        private void askIfDue() {
+            if (askedRound <= last.round() && !unanswered.isEmpty()) {
+                askedRound = nextRound;
+                nextRound = askedRound + 1;
+                outbox.sendNow(node, Lane.HEARTBEAT, new PromiseQuery(askedRound));
+            }
+        }
+    }
+}
