@@ -16,7 +16,8 @@ Up to 0.7.0 a leaseholder answered a question for "now" at once, with whatever i
 Every "now" comes from leaseholders, through `Present`. A node gives a time only if it could stamp a write, only once its lower bound has passed
 that time, and only once it has applied an entry that is at most a second older. An idle node seals one range for that. After a power cut the
 new timeline is established only once it is a second beyond the logs. So the proof for writes covers these times too: an entry is on a majority of its
-range, and the change hears one of them. The metadata group's entries [count only if it has the range's voters](bugs/time-proved-by-the-metadata-group-comes-again.md).
+range, and the change hears one of them. The metadata group's entries [do not count](bugs/time-proved-by-the-metadata-group-comes-again.md).
+If full disks stop all its ranges, the node has a range's voters [save the time](bugs/now-waits-for-a-range-that-full-disks-have-stopped.md) instead.
 Right wall clocks have put that second behind them during the reboot, and nobody waits.
 
 | Option | Verdict |

@@ -35,8 +35,9 @@ the collection first. A flag in the job's order would have saved that call, but 
 
 ## Cost
 
-- A jump of the clocks that passes leaves its minutes unsettled, although cluster time was right. Telling that case apart needs proof
-  that no timeline started or jumped meanwhile.
+- A jump of the clocks that passes leaves its minutes unsettled, although cluster time was right. Ticks cannot mend that. Clocks that are slow, are set right and
+  go wrong again give the same readings. Then they were right in just those minutes, and a time of day would show later writes.
+  `WallClockTest.aJumpThatHasPassedLeavesNothingUnsettled` is expected to fail.
 - After the clocks have been set back for good, times of day and ages are refused until cluster time has drifted to them. Before, the
   manual said to add the difference by hand. The refusal gives the timestamp to add it to.
 - A period begins 2.4 s before the first doubt, and ends up to a few seconds after the clocks agree.

@@ -1,6 +1,6 @@
 # Wall clocks that were ahead at a start were believed for good
 
-**Open** for errors of up to 90 days.
+**Open** for a start after an outage, which cannot be fixed.
 
 **Found by** reading, and then shown on real processes of 0.7.0. Three nodes rebooted with clocks a year ahead, which were set right seconds later. A key with
 a day to live was gone, and cluster time stayed a year ahead.
@@ -21,5 +21,8 @@ bind it, and in that moment it followed its wall clock, as a new cluster does. T
 Keys must live on in the first case, and expire in the second. Likewise, clocks that are slow by just the length of an outage look like a short outage, so `--as-of` cannot
 refuse those times of day. A node can only wait or ask in both cases. The 90 days are a judgement: a shorter limit would prolong real outages.
 
-**Also open.** Clocks that stay ahead for ten minutes are believed, at a start or not. Nodes cannot tell that from clocks that were slow and have been set. An operator could be
-asked to confirm a large jump. We had no time to try that.
+**Third fix.** Clocks that stayed ahead for ten minutes were believed too, and so were those at a quick restart of all nodes. But there the nodes have their ticks.
+Those show that the clocks were wrong either before or now, though not which. So cluster time now jumps by at most `clock.max-jump`, a minute by default, and `status` asks
+the operator about more. That holds once every node is upgraded. The tests are `WallClockTest.oneThatLastsWaitsForTheOperator` and the one after it.
+
+Its cost is that a cluster which started on slow clocks lags until an operator acts. Meanwhile deadlines that are times of day pass late, and so do schedules.

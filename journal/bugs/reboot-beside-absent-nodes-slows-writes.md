@@ -15,7 +15,12 @@ nodes at the addresses of those that are gone for good.
 **Tests.** `WriteOrderTest.statusNamesThatWaitAndStartingTheNodesEndsIt` follows both. `aRebootInAPartitionSlowsNoWriteOfTheMajority`
 has the wait as a known issue.
 
-**Why the wait stays.** All of these were reasoned, and none was built.
+**Why the wait stays.** Until the holdover ends, absent nodes that are only cut off may acknowledge writes by the old timeline. No message tells the others of those.
+So a later write here is in order only if it is stamped above all that timeline can show, and is revealed after the least. Without a majority of its clocks those
+two bounds part with every second. After the holdover, a bare majority [still needs `node lost`](a-copy-and-its-original-keep-two-times.md): one of them may be a copy whose original
+keeps the absent nodes writing for ever, and they would see just the same. `TwinsTest` has that run, so the four tests of the holdover cannot do without the word.
+
+All of these were reasoned, and none was built.
 
 | Cure | Why not |
 |---|---|

@@ -15,4 +15,7 @@ With the fix, the same run still failed, with 19 refusals in place of 43. The re
 One design held their commands until the socket had been silent for a second, and then took the client to be there. It was not built.
 A client whose close was lost is silent too, so it would have traded a refusal for a write that lands late.
 
+No rule can spare them all. A frozen machine takes no packets, so an old command may first arrive after the thaw, when its client's kernel sends it again. The node then
+sees the same bytes at the same moment as for a new command. It must refuse both or apply both, and only the refusal loses nothing.
+
 **Cost.** None.

@@ -8,7 +8,7 @@ All lost power. Nodes 4 and 5 started with slow clocks and `--lost-node 3`, and 
 **Cause.** A node gives a time only [within a second of a committed entry](../time-after-an-outage.md), and it counted the metadata group's entries.
 A new timeline hears a majority of every range of keys, but need not hear that group.
 
-**Fix.** Those entries count only while the group has the same voters as the range that is being sealed.
+**Fix.** Those entries no longer count.
 
 **Wrong guesses.** Without `--lost-node` nothing shows. After a reboot the range waits for all its voters, and the one that gave the time has the entry.
 

@@ -61,6 +61,13 @@ public final class Setting<T> {
             define("history.retention", "4h", duration("2s"), "How long overwritten versions stay readable");
     public static final Setting<Duration> HISTORY_MAX_HOLD =
             define("history.max-hold", "48h", duration("1s"), "A job that holds history back for longer fails");
+    /** It counts once every node runs 0.7.1 or later. */
+    public static final Setting<Duration> MAX_JUMP = define(
+            "clock.max-jump",
+            "1m",
+            duration("1s"),
+            "Most that running cluster time jumps to wall clocks that are ahead");
+
     public static final Setting<Long> RANGE_MAX_SIZE =
             define("range.max-size", "512MiB", size("64KiB", "64GiB"), "A larger range splits");
     public static final Setting<Integer> RANGE_MAX_LOAD = define(

@@ -3,7 +3,6 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
@@ -141,7 +140,21 @@ class TimeAfterOutageTest {
                 KEY,
                 Stream.of(3, 4, 0).map(number -> five.nodes.get(number).id()).toList());
 
-        KnownIssue.expectedToFail("the question for the time", () -> assertTellsTheTimeBesideAStuckDelete(five, false));
+        assertTellsTheTimeBesideAStuckDelete(five, false);
+
+        five.runFor(Duration.ofSeconds(5));
+        long shown = five.result(five.client().now(OF_KEY));
+        // The leader's own log has the time, so it stays off.
+        TestNode leader = five.nodes.removeFirst();
+        int lost = leader.id();
+        leader.cutPower();
+        five.nodes.forEach(TestNode::cutPower);
+        five.nodes.forEach(node -> node.machine.setWallError(Duration.ofHours(-1)));
+        five.nodes.forEach(TestNode::start);
+        five.runFor(Duration.ofMillis(500));
+        five.send(five.nodes.getFirst(), new Admin.DeclareLost(lost));
+        five.eventually("cluster time", () -> !five.clocksOfWriters().isEmpty());
+        assertThat(five.clocksOfWriters()).allMatch(clock -> clock.stamp() > shown);
     }
 
     @Test

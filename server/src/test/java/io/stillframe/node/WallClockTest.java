@@ -19,7 +19,7 @@ class WallClockTest {
 
     @Test
     void aJumpThatPassesWithinTenMinutesChangesNothing() {
-        TestCluster cluster = TestCluster.of(3);
+        TestCluster cluster = threeThatMayJump();
         long old = cluster.put("k", "old");
         cluster.put("k", "new");
         cluster.result(cluster.client().put(Key.of("lease"), new byte[0], Duration.ofMinutes(15)));
@@ -39,7 +39,7 @@ class WallClockTest {
 
     @Test
     void aRollingRestartDuringAJumpDoesNotLetItIn() {
-        TestCluster cluster = TestCluster.of(3);
+        TestCluster cluster = threeThatMayJump();
         long before = cluster.put("k", "old");
         setWallErrors(cluster.nodes, JUMP);
 
@@ -73,10 +73,38 @@ class WallClockTest {
     }
 
     @Test
-    void aJumpForwardThatLastsIsFollowed() {
+    void oneThatLastsWaitsForTheOperator() {
         TestCluster cluster = TestCluster.of(3);
+        cluster.result(cluster.client().put(Key.of("lease"), new byte[0], Duration.ofHours(1)));
 
         setWallErrors(cluster.nodes, JUMP);
+        cluster.runFor(Duration.ofMinutes(11));
+        assertThat(cluster.get("lease")).isEmpty();
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("raise clock.max-jump"));
+
+        cluster.set("clock.max-jump", "9h");
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(offBy(cluster, cluster.nodes.getFirst())).isLessThan(Duration.ofMillis(500));
+        assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void aRestartOfAllNodesDoesNotLetItIn() {
+        TestCluster cluster = TestCluster.of(3);
+        long before = cluster.put("k", "old");
+        cluster.nodes.forEach(TestNode::kill);
+        setWallErrors(cluster.nodes, JUMP);
+
+        startStaggered(cluster, 3);
+
+        assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aSmallJumpForwardThatLastsIsFollowed() {
+        TestCluster cluster = TestCluster.of(3);
+
+        setWallErrors(cluster.nodes, Duration.ofSeconds(50));
         cluster.runFor(Duration.ofSeconds(610));
 
         assertThat(offBy(cluster, cluster.nodes.getFirst())).isLessThan(Duration.ofMillis(500));
@@ -85,7 +113,7 @@ class WallClockTest {
 
     @Test
     void aJumpBackThatLastsShowsInStatusAndDoesNotExcuseALaterOneForward() {
-        TestCluster cluster = TestCluster.of(3);
+        TestCluster cluster = threeThatMayJump();
         long before = cluster.put("k", "old");
 
         setWallErrors(cluster.nodes, JUMP.negated());
@@ -101,6 +129,7 @@ class WallClockTest {
     @Test
     void wrongClocksOnAllHoldersOfARangeDoNotMoveALargerCluster() {
         TestCluster cluster = TestCluster.of(9);
+        cluster.set("clock.max-jump", "9h");
         List<Integer> holders = cluster.ranges().getFirst().replicas();
 
         setWallErrors(holders.stream().map(cluster::withId).toList(), JUMP);
@@ -221,7 +250,7 @@ class WallClockTest {
 
     @Test
     void clocksThatAreSetForwardLeaveTheProbationUnsettled() {
-        TestCluster cluster = TestCluster.of(3);
+        TestCluster cluster = threeThatMayJump();
         long before = cluster.put("k", "old");
         cluster.runFor(Duration.ofSeconds(5));
 
@@ -235,6 +264,19 @@ class WallClockTest {
 
         assertUnsettled(cluster, before, later, timeOfDay);
         assertThat(unsettled(cluster)).noneMatch(UnsettledPeriod::isOpen);
+    }
+
+    @Test
+    void aJumpThatHasPassedLeavesNothingUnsettled() {
+        TestCluster cluster = TestCluster.of(3);
+        setWallErrors(cluster.nodes, JUMP);
+        cluster.runFor(Duration.ofSeconds(5));
+        setWallErrors(cluster.nodes, Duration.ZERO);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        List<UnsettledPeriod> periods = unsettled(cluster);
+        KnownIssue.expectedToFail(
+                "the periods", () -> assertThat(periods).as("the periods").isEmpty());
     }
 
     @Test
@@ -335,7 +377,7 @@ class WallClockTest {
 
     @Test
     void aJumpDoesNotGetInWhileTheNodeThatRunsThroughoutIsCutOff() {
-        TestCluster cluster = TestCluster.of(3);
+        TestCluster cluster = threeThatMayJump();
         long before = cluster.put("k", "old");
         TestNode running = cluster.nodes.getLast();
         setWallErrors(cluster.nodes, JUMP);
@@ -355,7 +397,7 @@ class WallClockTest {
 
     @Test
     void aRestartOfAllNodesTakesUpClocksThatWereSetForward() {
-        TestCluster cluster = TestCluster.of(3);
+        TestCluster cluster = threeThatMayJump();
         cluster.nodes.forEach(TestNode::kill);
 
         setWallErrors(cluster.nodes, JUMP);
@@ -366,7 +408,7 @@ class WallClockTest {
 
     @Test
     void aJumpSoonAfterARestartOfAllNodesIsOnProbation() {
-        TestCluster cluster = TestCluster.of(3);
+        TestCluster cluster = threeThatMayJump();
         long before = cluster.put("k", "old");
         cluster.nodes.forEach(TestNode::kill);
         startStaggered(cluster, 2);
@@ -453,8 +495,15 @@ class WallClockTest {
         }
     }
 
+    private static TestCluster threeThatMayJump() {
+        TestCluster cluster = TestCluster.of(3);
+        cluster.set("clock.max-jump", "9h");
+        return cluster;
+    }
+
     private static TestCluster fiveThatHoldEverything() {
         TestCluster cluster = TestCluster.of(5);
+        cluster.set("clock.max-jump", "9h");
         cluster.set("replication.factor", "5");
         cluster.set("replication.dead-after", "10s");
         cluster.awaitAllOn(1, 2, 3, 4, 5);

@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
@@ -294,6 +295,39 @@ class WriteOrderTest {
         cluster.runFor(Duration.ofSeconds(4));
 
         assertOrderBothWays();
+    }
+
+    @Test
+    void aPauseThatNoClockCountsKeepsTheOrder() {
+        cutOffYonder();
+        Stream.of(5, 6, 7).map(cluster::withId).forEach(node -> node.freezeUnseen(Duration.ofSeconds(3)));
+        cluster.runFor(Duration.ofSeconds(4));
+
+        List<Long> stamps = List.of(write(west, WEST), write(yonder, YONDER));
+        KnownIssue.expectedToFail(
+                "the stamps", () -> assertThat(stamps).as("the stamps").isSorted());
+    }
+
+    @Test
+    void aRebootBesideADeadNodeOfThreeNeedsNoOperator() {
+        TestCluster three = TestCluster.of(3);
+        three.put("k", "old");
+        TestNode running = three.withId(1);
+        TestNode rebooted = three.withId(2);
+        three.withId(3).cutPower();
+        three.runFor(Duration.ofSeconds(10));
+        rebooted.cutPower();
+        rebooted.start();
+        CompletableFuture<Long> write = three.newClient(running).put(WEST, new byte[0]);
+        three.runFor(Duration.ofSeconds(30));
+
+        assertThatThrownBy(() -> three.result(three.send(running, new Admin.GetStatus())))
+                .hasMessageContaining("node lost");
+        three.result(three.send(running, new Admin.DeclareLost(3)));
+        assertThat(three.result(three.newClient(running).get(Key.of("k"))).isLive())
+                .isTrue();
+        KnownIssue.expectedToFail(
+                "the write", () -> assertThat(write).as("the write").isCompleted());
     }
 
     @Test

@@ -55,7 +55,7 @@ record Witnesses(List<Integer> nodes, List<Clocks> clocks) {
                     "cluster time",
                     seen - clusterTime,
                     witness,
-                    ". If they are the nodes', stop all remaining nodes afterwards, and start them again");
+                    ". If they are the nodes', stop all remaining nodes afterwards, and start them again. If the lag is over clock.max-jump, reboot their machines in between");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
@@ -244,6 +245,10 @@ public final class LeaderCalls {
     }
 
     private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
+        if (call.name().equals(Setting.MAX_JUMP.name()) && !cluster.hasReached(Release.V0_7_1)) {
+            return Futures.failed(
+                    ErrorCode.ERR, call.name() + " needs every node to run this release; finish the upgrade first");
+        }
         return leader.set(call.name(), call.value())
                 .thenCompose(_ -> nudgeAll())
                 .thenApply(_ -> Setting.named(call.name()).describe(call.value()));

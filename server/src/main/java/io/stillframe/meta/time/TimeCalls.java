@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class TimeCalls {
     private TimeCalls() {}
 
+    /** No step of a change: see {@link TimeSaves}. It needs release 0.7.1. */
+    record SaveTime(long timestamp) implements Call<Call.Ok> {}
+
     /** {@code forCompany} if it is no step of a change, but a question of {@link Company}. */
     record SurveyTime(List<Integer> silent, boolean forCompany) implements Call<Surveyed> {}
 

@@ -29,9 +29,10 @@ import java.util.stream.Stream;
  *
  * @param nodes all that may be running
  * @param dead those that were known to be dead when this node started
+ * @param jumpNanosMax wall clocks that are further ahead of the ticks are not believed
  * @param answers by node; never empty
  */
-record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer, Surveyed> answers) {
+record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, NavigableMap<Integer, Surveyed> answers) {
     List<Integer> answering() {
         return List.copyOf(answers.keySet());
     }
@@ -63,7 +64,7 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
                 .forEach(run -> kept.remove(run.node()));
         // One that has just been replaced is not asked, and may still hold leases.
         Stream<Integer> all = Stream.concat(nodes.stream(), promised.stream().map(Partners.Run::node));
-        return new TimeSurvey(all.distinct().toList(), dead, kept);
+        return new TimeSurvey(all.distinct().toList(), dead, jumpNanosMax, kept);
     }
 
     /** The process that answered for each node, if it said. */
@@ -149,10 +150,17 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, NavigableMap<Integer,
 
     /**
      * Whether the wall clocks set the time at once, as they do when the whole cluster starts. A silent node may have run
-     * throughout, so they do not overrule a clock that was kept through a restart until all have answered.
+     * throughout, so they do not overrule a clock that was kept through a restart until all have answered. Most of a timeline's clocks
+     * they overrule only by as much as a jump.
      */
     boolean believesWallClocks() {
-        return !isSure() && (silent().isEmpty() || surveys().noneMatch(TimelinePort.Survey::resumed));
+        long resumed = surveys().filter(TimelinePort.Survey::resumed).count();
+        return !isSure() && (resumed == 0 || (silent().isEmpty() && !ticksRefuteWallClocks(resumed)));
+    }
+
+    private boolean ticksRefuteWallClocks(long resumed) {
+        return binding().stream().anyMatch(charter -> resumed >= charter.majority())
+                && wallTimeOf(nodes) - highestTimestamp() > jumpNanosMax;
     }
 
     /** Whether, once this survey is acted on, no late node's wall clock could put the time right. */

@@ -1,7 +1,9 @@
 package io.stillframe.meta.time;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
+import io.stillframe.meta.Setting;
 import io.stillframe.meta.calls.ClockCalls;
 import io.stillframe.meta.time.TimeCalls.Surveyed;
 import io.stillframe.net.Connection.Role;
@@ -130,6 +132,8 @@ public final class Timekeeper {
         answer(TimeCalls.MeasureTimeline.class, call -> ok(measure(call.charter())));
         answer(TimeCalls.BindTimeline.class, call -> bind(call.charter()));
         answer(TimeCalls.EstablishTimeline.class, call -> ok(establish(call)));
+        cluster.handle(TimeCalls.SaveTime.class, Role.NODE, call -> ok(saveTime(call.timestamp())));
+        timelines.clock().saveTimeWith(new TimeSaves(cluster, timelines.clock()));
         cluster.handle(ClockCalls.ReadClocks.class, Role.NODE, _ -> readClocks());
     }
 
@@ -207,7 +211,11 @@ public final class Timekeeper {
         long leadNanos = timelines.standing().wallLeadNanos();
         long seconds = Math.round(Math.abs(leadNanos) / 1e9);
         String lead = "%d:%02d:%02d".formatted(seconds / 3600, seconds / 60 % 60, seconds % 60);
-        if (leadNanos > WallLead.TOLERANCE.toNanos()) {
+        if (leadNanos > jumpNanosMax()) {
+            warnings.add(
+                    "most wall clocks are %s ahead of cluster time. Set them or, if they are right, raise clock.max-jump above that until cluster time has jumped. Keys and history then expire by as much"
+                            .formatted(lead));
+        } else if (leadNanos > WallLead.TOLERANCE.toNanos()) {
             warnings.add(
                     "most wall clocks are %s ahead of cluster time, which will jump to them if that lasts %d minutes"
                             .formatted(lead, WallLead.PROBATION.toMinutes()));
@@ -239,7 +247,18 @@ public final class Timekeeper {
             return true;
         }
         int wanted = standing.isMember() ? standing.binding().getFirst().majority() : Charter.MEMBERS_MAX;
-        return !sure || standing.answeringMembers() < wanted || standing.contradicted() || standing.dueJumpNanos() > 0;
+        return !sure || standing.answeringMembers() < wanted || standing.contradicted() || dueJumpNanos(standing) > 0;
+    }
+
+    private long dueJumpNanos(Standing standing) {
+        return standing.dueJumpNanos() > jumpNanosMax() ? 0 : standing.dueJumpNanos();
+    }
+
+    /** Until all nodes are upgraded, no operator could raise it. */
+    private long jumpNanosMax() {
+        return cluster.hasReached(Release.V0_7_1)
+                ? roster.settings().get(Setting.MAX_JUMP).toNanos()
+                : Long.MAX_VALUE;
     }
 
     private void change(Standing standing) {
@@ -253,7 +272,8 @@ public final class Timekeeper {
                         this::hasOutlivedHoldover,
                         this::believesOutage,
                         this::hasRival,
-                        standing.dueJumpNanos())
+                        dueJumpNanos(standing),
+                        jumpNanosMax())
                 .run()
                 .whenComplete((settled, failure) -> {
                     changing = false;
@@ -395,9 +415,17 @@ public final class Timekeeper {
         return saving;
     }
 
+    private CompletableFuture<Void> saveTime(long timestamp) {
+        if (timestamp > savedTime || saving.isCompletedExceptionally()) {
+            savedTime = Math.max(savedTime, timestamp);
+            write(saved);
+        }
+        return saving;
+    }
+
     private void write(List<Charter> binding) {
         saved = binding;
-        savedTime = timelines.clock().now();
+        savedTime = Math.max(savedTime, timelines.clock().now());
         saving = disk.saveTimelines(binding, savedTime, doubt.seen());
     }
 }

@@ -74,6 +74,7 @@ final class TimelineChange {
     private final Predicate<Duration> believesOutage;
     private final LongPredicate hasRival;
     private final long dueJumpNanos;
+    private final long jumpNanosMax;
     private final List<Integer> nodes;
     private final List<Integer> dead;
     private final List<Integer> lost;
@@ -98,7 +99,8 @@ final class TimelineChange {
             Predicate<TimeSurvey> outlivedHoldover,
             Predicate<Duration> believesOutage,
             LongPredicate hasRival,
-            long dueJumpNanos) {
+            long dueJumpNanos,
+            long jumpNanosMax) {
         this.cluster = cluster;
         this.roster = roster;
         this.random = random;
@@ -106,6 +108,7 @@ final class TimelineChange {
         this.believesOutage = believesOutage;
         this.hasRival = hasRival;
         this.dueJumpNanos = dueJumpNanos;
+        this.jumpNanosMax = jumpNanosMax;
         this.nodes = roster.nodes();
         this.dead = dead;
         this.lost = lost;
@@ -293,7 +296,7 @@ final class TimelineChange {
     private CompletableFuture<TimeSurvey> survey(List<Integer> asked, Call<Surveyed> call) {
         return askAll(asked, call).thenApply(answers -> {
             require(answers.containsKey(cluster.nodeId()), "this node is too busy");
-            TimeSurvey survey = new TimeSurvey(nodes, dead, answers);
+            TimeSurvey survey = new TimeSurvey(nodes, dead, jumpNanosMax, answers);
             require(survey.highestNodeId() <= highestNodeId, "this node does not know all nodes yet");
             return survey;
         });

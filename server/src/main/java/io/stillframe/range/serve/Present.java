@@ -2,22 +2,18 @@ package io.stillframe.range.serve;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.Ranges.LeaseTime;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
-import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +52,8 @@ final class Present {
             oncePassed(replica, now, reply);
         } else {
             Replica sealer = awaitsWrite(replica) ? requireNonNullElse(liveliestLeaseholder(), replica) : replica;
-            List<Replica> standIns = awaitsWrite(sealer) ? standInsFor(sealer) : List.of();
-            room.admit(sealer, () -> sealer.await(new AfterSeal(now, standIns, reply), SEAL_PATIENCE));
+            boolean mayBeStuck = awaitsWrite(sealer);
+            room.admit(sealer, () -> sealer.await(new AfterSeal(now, mayBeStuck, reply), SEAL_PATIENCE));
         }
     }
 
@@ -86,36 +82,6 @@ final class Present {
                 .orElse(null);
     }
 
-    /** An entry of a range that the node only follows does as well. So may one of the metadata group, which full disks never stop. */
-    private List<Replica> standInsFor(Replica stuck) {
-        Stream<Replica> followed = replicas.inKeyOrder().stream()
-                .filter(replica -> !replica.view().holdsLease())
-                .reduce(Present::livelier)
-                .stream();
-        Replica metadata = replicas.get(RangeDescriptor.META_ID);
-        return metadata != null && haveSameVoters(metadata.view(), stuck.view())
-                ? Stream.concat(followed, Stream.of(metadata)).toList()
-                : followed.toList();
-    }
-
-    /** A new timeline is sure to hear of the metadata group's entries only if some range has the same voters. */
-    private boolean isSealedByMetadata(Replica leaseholder, long timestamp) {
-        Replica metadata = replicas.get(RangeDescriptor.META_ID);
-        if (metadata == null) {
-            return false;
-        }
-        ReplicaView group = metadata.view();
-        ReplicaView range = leaseholder.view();
-        return timestamp <= group.appliedAt() + ClusterClock.UNLOGGED_MAX.toNanos()
-                && range.holdsLease()
-                && haveSameVoters(group, range);
-    }
-
-    private static boolean haveSameVoters(ReplicaView one, ReplicaView other) {
-        return Set.copyOf(one.shape().descriptor().voters())
-                .equals(Set.copyOf(other.shape().descriptor().voters()));
-    }
-
     private static Replica livelier(Replica one, Replica other) {
         return liveliness(other) > liveliness(one) ? other : one;
     }
@@ -136,22 +102,24 @@ final class Present {
 
     private final class AfterSeal implements Waiter {
         private final Response.Done now;
-        private final List<Replica> standIns;
+        private final boolean mayBeStuck;
         private final Consumer<Response> reply;
 
-        AfterSeal(Response.Done now, List<Replica> standIns, Consumer<Response> reply) {
-            this.standIns = standIns;
+        AfterSeal(Response.Done now, boolean mayBeStuck, Consumer<Response> reply) {
+            this.mayBeStuck = mayBeStuck;
             this.now = now;
             this.reply = reply;
         }
 
         @Override
         public boolean advance(Replica replica) {
-            if (clock.outlastsPowerCut(now.timestamp()) || isSealedByMetadata(replica, now.timestamp())) {
+            if (clock.outlastsPowerCut(now.timestamp())) {
                 oncePassed(replica, now, reply);
             } else if (replica.view().holdsLease()) {
                 replica.seal(now.timestamp());
-                standIns.forEach(other -> other.loop.strand().execute(() -> other.askForSeal(now.timestamp())));
+                if (mayBeStuck) {
+                    clock.saveOn(replica.descriptor().voters(), now.timestamp());
+                }
                 return false;
             } else {
                 abandon();
