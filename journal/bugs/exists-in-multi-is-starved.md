@@ -12,4 +12,6 @@ transaction has set is not read at all.
 
 **Tests.** `WatchCommandTest.existsOfLargeValuesIsNotStarvedByOneKeyThatKeepsChanging`, and the two after it.
 
-**Left.** If the values that keep changing pass 16 MiB themselves, the fifth try still ends in `UNAVAILABLE`. The manual says so.
+**The rest.** If the values that kept changing passed 16 MiB themselves, the fifth try still ended in `UNAVAILABLE`. Now the write inspects those keys,
+which returns no values and needs no condition. Release 0.6.0 has no such step, so the former way stays until its last node has gone.
+The test is `existsCountsValuesThatFitInNoReplyAndKeepChanging`.

@@ -25,8 +25,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * A transaction's steps, of which some are the reads of an {@code EXISTS}. No step tells whether a key has a value
- * without returning it. So if the values fit in no reply, which writes nothing, those keys' {@link Outlines} are read apart.
+ * A transaction's steps, of which some are the reads of an {@code EXISTS}. If their values fit in no reply, which
+ * writes nothing, a write inspects those keys instead. A read gets their {@link Outlines} apart.
  *
  * @param counting the places of those reads, whose results may lack their values' bytes
  * @param deadline the write's
@@ -54,8 +54,20 @@ record CountingSteps(List<Step> steps, BitSet counting, long deadline) {
 
     CompletableFuture<Response.Written> write(Backend backend, List<Condition> watches) {
         return orIfTooLarge(
-                backend.write(new Write(watches, steps, true, deadline)),
-                () -> liveVersions(backend).thenCompose(live -> writeGiven(backend, watches, live, TRIES_MAX)));
+                backend.write(new Write(watches, steps, true, deadline)), () -> writeInspecting(backend, watches));
+    }
+
+    /** Release 0.6.0 has no inspections, so until its last node has gone the keys are read before the write. */
+    private CompletableFuture<Response.Written> writeInspecting(Backend backend, List<Condition> watches) {
+        List<Step> inspecting = places().mapToObj(place ->
+                        counting.get(place) ? new Step.Inspect(steps.get(place).key()) : steps.get(place))
+                .toList();
+        Write write = new Write(watches, inspecting, true, deadline);
+        String tooEarly = Response.Failure.needsUpgrade(write).message();
+        return backend.write(write)
+                .exceptionallyCompose(failure -> tooEarly.equals(Futures.messageOf(failure))
+                        ? liveVersions(backend).thenCompose(live -> writeGiven(backend, watches, live, TRIES_MAX))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private <T> CompletableFuture<T> orIfTooLarge(CompletableFuture<T> whole, Supplier<CompletableFuture<T>> apart) {

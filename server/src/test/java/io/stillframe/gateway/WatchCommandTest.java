@@ -100,9 +100,11 @@ class WatchCommandTest {
         }
     }
 
-    @Test
-    void existsOfLargeValuesSeesItsTransactionsOwnWritesAndKeepsItsWatches() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void existsOfLargeValuesSeesItsTransactionsOwnWritesAndKeepsItsWatches(boolean awaitsUpgrade) throws IOException {
         LimitedBackend backend = new LimitedBackend();
+        backend.awaitsUpgrade = awaitsUpgrade;
         try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             for (String key : List.of("a", "b", "c", "d", "e")) {
@@ -130,6 +132,7 @@ class WatchCommandTest {
     @ValueSource(ints = {1, Limits.VALUE_BYTES_MAX})
     void existsOfLargeValuesIsNotStarvedByOneKeyThatKeepsChanging(int changingBytes) throws IOException {
         LimitedBackend backend = new LimitedBackend();
+        backend.awaitsUpgrade = true;
         try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             client.call("SET", "{t}large", "x".repeat(Limits.VALUE_BYTES_MAX));
@@ -143,8 +146,22 @@ class WatchCommandTest {
     }
 
     @Test
+    void existsCountsValuesThatFitInNoReplyAndKeepChanging() throws IOException {
+        LimitedBackend backend = new LimitedBackend();
+        try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
+                RawClient client = server.connect()) {
+            backend.beforeEveryWrite = Step.put(Key.of("{t}large"), new byte[Limits.VALUE_BYTES_MAX]);
+
+            client.send("MULTI\r\nEXISTS {t}none" + " {t}large".repeat(5) + "\r\nINCR {t}n\r\nEXEC\r\n");
+
+            assertThat(replies(client, 4)).endsWith("*[:5, :1]");
+        }
+    }
+
+    @Test
     void existsCountsValuesThatFitInNoReplyAndChangeOnce() throws IOException {
         LimitedBackend backend = new LimitedBackend();
+        backend.awaitsUpgrade = true;
         try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             client.call("SET", "{t}large", "x".repeat(Limits.VALUE_BYTES_MAX));
@@ -156,9 +173,12 @@ class WatchCommandTest {
         }
     }
 
-    @Test
-    void existsCountsALargeValueThatItsOwnTransactionHasSet() throws IOException {
-        try (TestGateway server = new TestGateway(new LimitedBackend(), GatewayLimits.defaults(), null);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void existsCountsALargeValueThatItsOwnTransactionHasSet(boolean awaitsUpgrade) throws IOException {
+        LimitedBackend backend = new LimitedBackend();
+        backend.awaitsUpgrade = awaitsUpgrade;
+        try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             String exists = "EXISTS" + " new".repeat(5) + "\r\n";
 
@@ -171,10 +191,11 @@ class WatchCommandTest {
 
     /** Refuses what a cluster would for the size of its reply. */
     private static final class LimitedBackend extends MemoryBackend {
-        /** Another client's write, which lands just before the next one that names versions. */
+        /** Another client's write, which lands just before the next one that names versions or inspects keys. */
         volatile Step beforeGivenVersions;
 
         volatile Step beforeEveryWrite;
+        volatile boolean awaitsUpgrade;
 
         @Override
         public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
@@ -187,8 +208,14 @@ class WatchCommandTest {
 
         @Override
         public synchronized CompletableFuture<Response.Written> write(Write write) {
+            if (awaitsUpgrade && write.hasNewFields()) {
+                return Futures.failed(
+                        write.codeBeforeUpgrade(),
+                        Response.Failure.needsUpgrade(write).message());
+            }
             if (beforeGivenVersions != null
-                    && write.conditions().stream().anyMatch(Condition.HasVersion.class::isInstance)) {
+                    && (write.conditions().stream().anyMatch(Condition.HasVersion.class::isInstance)
+                            || write.steps().stream().anyMatch(Step.Inspect.class::isInstance))) {
                 super.write(new Write(List.of(), List.of(beforeGivenVersions), false));
                 beforeGivenVersions = null;
             }
