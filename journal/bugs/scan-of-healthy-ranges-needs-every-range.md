@@ -11,7 +11,7 @@ first because a node can answer many clients with one round of calls.
 
 **Tests.** `WideScanTest`.
 
-**Left.** A scan whose span includes the range that is down fails, even if its limit would have stopped it earlier: its
-timestamp must cover the whole span.
+**The rest.** A scan whose span included the range that was down still failed, even if its limit would have stopped it earlier. After a
+second the client now also asks the scan's first range for a time that is valid for the whole cluster, as `run` does. A node of 0.6.0 is not asked.
 
-**Cost.** During such an outage a wide scan starts a second late, and makes its node call every node.
+**Cost.** During such an outage a scan starts a second late, and a wide one makes its node call every node.

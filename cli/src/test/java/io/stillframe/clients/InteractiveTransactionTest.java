@@ -20,6 +20,7 @@ import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -175,6 +176,30 @@ class InteractiveTransactionTest {
 
         assertThat(client.get(key).isLive()).isFalse();
         assertThatThrownBy(() -> kept.get().put(key, bytes(1))).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void aCallerThatHasLostGetsATurnBeforeFasterOnesOfItsOwnClient() {
+        Span span = Span.ofPrefix(Key.of("own/"));
+        Key count = Key.of("own/fast");
+        List<CompletableFuture<Boolean>> faster = new ArrayList<>();
+
+        client.run(tx -> {
+            tx.put(Key.of("own/slow"), bytes(tx.scan(span, 10).size()));
+            faster.add(CompletableFuture.supplyAsync(
+                    () -> client.run(other -> {
+                        other.increment(count, 1);
+                        return true;
+                    }),
+                    Thread::startVirtualThread));
+            return faster.getLast()
+                    .copy()
+                    .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                    .join();
+        });
+
+        faster.forEach(CompletableFuture::join);
+        assertThat(client.get(count).value()).isEqualTo(bytes(faster.size()));
     }
 
     @Test

@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 public final class AsyncClient implements AutoCloseable {
     final Loop loop;
     final ClientOptions options;
+    final RunLine runLine;
     private final Attachments attachments;
     private final Anchors anchors = new Anchors();
     private final Queue<Runnable> onClose = new ConcurrentLinkedQueue<>();
@@ -83,6 +84,7 @@ public final class AsyncClient implements AutoCloseable {
             Executor listenerThread) {
         this.loop = loop;
         this.options = options;
+        runLine = new RunLine(loop);
         inNode = self != Self.CLIENT;
         attachments = new Attachments(environment, loop, options, self, highestSeen, listenerThread);
     }
@@ -159,8 +161,14 @@ public final class AsyncClient implements AutoCloseable {
             Validation.check(new Request.Scan(span, asOf, limit, Request.NO_JOB));
             attachment.checkIsOwn(asOf);
             Dispatcher dispatcher = attachment.dispatcher();
-            CompletableFuture<Long> snapshot =
-                    asOf == Request.LATEST ? attachment.clock().now(span) : CompletableFuture.completedFuture(asOf);
+            CompletableFuture<Long> snapshot = asOf == Request.LATEST
+                    ? attachment
+                            .clock()
+                            .now(
+                                    span,
+                                    Request.Scan.of(span, asOf, limit, direction)
+                                            .routingKey())
+                    : CompletableFuture.completedFuture(asOf);
             return snapshot.thenCompose(timestamp -> new PageScan(dispatcher, timestamp, limit, direction).read(span));
         });
     }
@@ -289,6 +297,14 @@ public final class AsyncClient implements AutoCloseable {
     CompletableFuture<Void> pause(Duration duration) {
         CompletableFuture<Void> over = failingOnClose();
         Futures.delay(loop, duration).whenComplete(Futures.into(over));
+        return over;
+    }
+
+    /** Tells whether the event came within the duration. */
+    CompletableFuture<Boolean> pauseUntil(CompletableFuture<?> event, Duration duration) {
+        CompletableFuture<Boolean> over = failingOnClose();
+        Futures.withTimeout(loop, event.copy(), duration, "a pause")
+                .whenComplete((unused, failure) -> over.complete(failure == null));
         return over;
     }
 

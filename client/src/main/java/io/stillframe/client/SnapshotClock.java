@@ -1,6 +1,7 @@
 package io.stillframe.client;
 
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Now;
 import io.stillframe.protocol.NowIn;
 import io.stillframe.protocol.Request;
@@ -48,6 +49,22 @@ final class SnapshotClock {
         }
         parts.add(walk(rest, RANGES_MAX));
         return Futures.all(parts).thenApply(Collections::max);
+    }
+
+    /**
+     * The same for a reader that starts at this key, and may stop early. Any one range knows such a time, though it takes
+     * longer to pass. So the first is asked if the others are late, since some of them may be down.
+     */
+    CompletableFuture<Long> now(Span span, Key first) {
+        CompletableFuture<Long> now = now(span).copy();
+        Request time = new Request.Time(first, true);
+        Loop.Timer timer = dispatcher.loop.schedule(
+                PATIENCE_WITH_CLUSTER,
+                () -> dispatcher
+                        .submit(new RepeatableOperation<>(dispatcher, time, 0, Response.Done.class::cast))
+                        .thenAccept(done -> now.complete(done.timestamp())));
+        now.whenComplete((unused, unusedFailure) -> timer.cancel());
+        return now;
     }
 
     void close() {

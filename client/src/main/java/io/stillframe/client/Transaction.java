@@ -48,6 +48,7 @@ public final class Transaction {
     private final Map<Key, Version> read = new LinkedHashMap<>();
     private final List<Span> scanned = new ArrayList<>();
     private final NavigableMap<Key, List<Step>> written = new TreeMap<>();
+    private final long startNanos;
     private long timestamp;
     private boolean ended;
 
@@ -57,33 +58,69 @@ public final class Transaction {
     private Transaction(AsyncClient client, Blocking blocking) {
         this.client = client;
         this.blocking = blocking;
+        startNanos = client.loop.nanoTime();
     }
 
     static <T extends @Nullable Object> T run(
             AsyncClient client, Blocking blocking, RandomGenerator random, Function<Transaction, T> code) {
-        long startNanos = client.loop.nanoTime();
-        for (int runs = 1; ; runs++) {
-            Transaction transaction = new Transaction(client, blocking);
-            T result;
-            try {
-                result = code.apply(transaction);
-            } finally {
-                transaction.ended = true;
+        long endNanos = client.loop.nanoTime() + client.options.timeout().toNanos();
+        RunLine.Place place = null;
+        try {
+            for (int runs = 1; ; runs++) {
+                Transaction transaction = new Transaction(client, blocking);
+                T result;
+                try {
+                    result = code.apply(transaction);
+                } finally {
+                    transaction.ended = true;
+                }
+                if (transaction.written.isEmpty()) {
+                    return result;
+                }
+                if (place == null && client.runLine.wouldBeSpoiltBy(transaction)) {
+                    place = transaction.joinLine();
+                    transaction.awaitTurn(place, endNanos);
+                }
+                if (blocking.write(transaction.toWrite()).applied()) {
+                    return result;
+                }
+                if (place == null || place.isLeft()) {
+                    place = transaction.joinLine();
+                }
+                if (!transaction.awaitTurn(place, endNanos)) {
+                    throw new StillframeException(
+                            ErrorCode.UNAVAILABLE,
+                            "nothing was written: others changed what the transaction read in each of its %d runs. Read less, or use increment"
+                                    .formatted(runs));
+                }
+                long pauseNanos = random.nextLong(
+                        Operation.backoff(runs, PAUSE_MILLIS_MAX).toNanos());
+                blocking.await(client.pause(Duration.ofNanos(pauseNanos)));
             }
-            if (transaction.written.isEmpty()
-                    || blocking.write(transaction.toWrite()).applied()) {
-                return result;
+        } finally {
+            if (place != null) {
+                place.leave();
             }
-            if (client.loop.nanoTime() - startNanos >= client.options.timeout().toNanos()) {
-                throw new StillframeException(
-                        ErrorCode.UNAVAILABLE,
-                        "nothing was written: others changed what the transaction read in each of its %d runs. Read less, or use increment"
-                                .formatted(runs));
-            }
-            long pauseNanos =
-                    random.nextLong(Operation.backoff(runs, PAUSE_MILLIS_MAX).toNanos());
-            blocking.await(client.pause(Duration.ofNanos(pauseNanos)));
         }
+    }
+
+    private RunLine.Place joinLine() {
+        return client.runLine.join(this, Duration.ofNanos(client.loop.nanoTime() - startNanos));
+    }
+
+    /** Returns whether it came in time. */
+    private boolean awaitTurn(RunLine.Place place, long endNanos) {
+        long leftNanos = endNanos - client.loop.nanoTime();
+        return leftNanos > 0 && blocking.await(client.pauseUntil(place.turn, Duration.ofNanos(leftNanos)));
+    }
+
+    /** Whether it writes a key that the other has read or scanned. Both must have ended. */
+    boolean spoils(Transaction other) {
+        return written.keySet().stream().anyMatch(other.read::containsKey)
+                || other.scanned.stream().anyMatch(span -> {
+                    Key first = written.ceilingKey(span.start());
+                    return first != null && span.contains(first);
+                });
     }
 
     /** The key's value, or null if it has none. */

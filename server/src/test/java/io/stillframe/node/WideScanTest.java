@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Direction;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -37,8 +40,16 @@ class WideScanTest {
 
         assertThat(page.rows()).hasSize(12);
         assertThat(page.rows().getLast().timestamp()).isEqualTo(written);
-        assertThatThrownBy(() -> cluster.result(client.scan(new Span(Key.EMPTY, Key.of("z")), Request.LATEST, 1)))
-                .hasMessageContaining("not answered");
+        assertThat(cluster.result(client.scan(Span.ALL.withStart(start), 12)).rows())
+                .as("a scan that its limit stops")
+                .usingRecursiveComparison()
+                .isEqualTo(page.rows());
+        assertThat(cluster.result(client.scan(Span.ALL.withEnd(healthy.end()), 12, Direction.REVERSE))
+                        .rows())
+                .usingRecursiveComparison()
+                .isEqualTo(page.rows().reversed());
+        assertThatThrownBy(() -> cluster.result(client.scan(new Span(Key.EMPTY, Key.of("z")), Request.LATEST, 100)))
+                .satisfies(failure -> assertThat(Futures.codeOf(failure)).isEqualTo(ErrorCode.UNAVAILABLE));
     }
 
     private record Outage(int one, int other, int firstKey) {}
