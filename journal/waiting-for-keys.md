@@ -19,6 +19,22 @@ client's window, in its coordinator's, and in two nodes' backlogs. So the window
 - At a range, decisions go before prepares. A decision holds keys elsewhere while it waits, and takes none here.
 - The cost is that transactions whose conditions turn out false also go two at a time. It was not measured.
 
+## Shared keys
+
+Increments have no line, but they too wait at their range if a balance is low or others set the key. Their sender cannot tell that from a slow node.
+Each row is 900 callers on six accounts for ten simulated seconds, with 30 ms between nodes.
+
+| Option | Result |
+|---|---|
+| Nothing | 2,241 served, 13,715 refused |
+| A line for every incremented key, of 8 turns and as many as lately ended | 1,129 served, none refused. A range that is down would also hold up a fee account |
+| That line for guarded keys alone | 2,149 served, none refused. But refusals stayed with thirty accounts, many gateways, setters, or a node down |
+| **A window of their own, which never calls its node behind** | Chosen. 2,102 served, and none refused in any of those cases |
+
+`BusyKeys` calls a key busy once a gateway or coordinator has two unfinished transactions on it. Such a transaction is still refused if its node refuses
+it. A connection has only one at a time on a key, so their number is bounded. Prepares of busy keys never wait for room, since those in flight
+may be waiting for them. Java clients keep their windows, since their callers need not wait for answers.
+
 ## Wide transactions
 
 After a conflict a try takes its ranges in key order, so that it may wait. One at a time, 4,000 ranges

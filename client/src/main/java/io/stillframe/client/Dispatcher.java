@@ -56,6 +56,7 @@ final class Dispatcher {
     private final ClusterPin pin;
     private final Standbys standbys;
     private final MemoryBudget budget;
+    private final BusyKeys busyKeys = new BusyKeys();
     private final Map<Long, Operation<?>> oldestFirst = new LinkedHashMap<>();
     private final Queue<Operation<?>> woken = new ArrayDeque<>();
     private final Map<Integer, Windows> windowsByNode = new HashMap<>();
@@ -73,8 +74,8 @@ final class Dispatcher {
 
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-    /** Reads never wait behind writes, which wait for disks, and small requests never wait behind large ones. */
-    private record Windows(NodeWindow reads, NodeWindow writes, NodeWindow large) {}
+    /** Reads never wait behind writes, which wait for disks, and small requests never wait behind large ones. Nothing else waits behind {@link BusyKeys}. */
+    private record Windows(NodeWindow reads, NodeWindow writes, NodeWindow large, NodeWindow contended) {}
 
     Dispatcher(
             Loop loop,
@@ -222,6 +223,7 @@ final class Dispatcher {
 
     void remove(Operation<?> operation) {
         oldestFirst.remove(operation.serial);
+        busyKeys.remove(operation.contendingSteps());
         budget.release(operation.bytes);
         closeIfDrained();
     }
@@ -249,6 +251,7 @@ final class Dispatcher {
         operation.readyNanos = operation.startNanos;
         operation.trustedNanos = operation.startNanos;
         oldestFirst.put(operation.serial, operation);
+        operation.hasBusyKey = busyKeys.add(operation.contendingSteps());
         operation.onStarted();
         scheduleSweep();
         wake(operation);
@@ -347,11 +350,18 @@ final class Dispatcher {
         if (operation.isLarge()) {
             return windows.large();
         }
+        if (operation.hasBusyKey) {
+            return windows.contended();
+        }
         return operation.mayWrite() ? windows.writes() : windows.reads();
     }
 
     private Windows openWindows(int node) {
-        return new Windows(new NodeWindow(this, node), new NodeWindow(this, node), new NodeWindow(this, node));
+        return new Windows(
+                new NodeWindow(this, node),
+                new NodeWindow(this, node),
+                new NodeWindow(this, node),
+                new NodeWindow(this, node));
     }
 
     private void scheduleSweep() {

@@ -103,7 +103,7 @@ final class NodeWindow {
         boolean first = queuedBySerial.isEmpty() || operation.serial < queuedBySerial.firstKey();
         return (first && hasRoomBeside(inFlight))
                 || (shares.wouldBeFirst(operation) && hasRoomBeside(shares.inFlightWithinShares()))
-                || operation.isUnsettled();
+                || operation.isUrgent();
     }
 
     void enqueue(Operation<?> operation) {
@@ -202,6 +202,7 @@ final class NodeWindow {
         // Only new work pushes old work out, so a large batch is left to finish.
         boolean behind = nowNanos - keptUpNanos >= limitNanos
                 && !operation.awaitsKeys()
+                && !operation.hasBusyKey
                 && nowNanos - operation.readyNanos >= limitNanos
                 && nowNanos - newWorkNanos < SHORT_WAIT_NANOS
                 && nowNanos - answeredNanos < stallNanos;

@@ -7,9 +7,11 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.RpcConnection;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -42,6 +44,9 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     /** When it began, or last ended a wait for other writes of its keys. Only a wait since then tells of its node. */
     long readyNanos;
+
+    /** See {@link BusyKeys}. */
+    boolean hasBusyKey;
 
     /** The route by which it was last queued or sent. */
     @Nullable
@@ -104,6 +109,16 @@ abstract class Operation<T> implements RpcConnection.Listener {
     /** Whether it waits for other transactions, in their order or in {@link Dispatcher#lines}. */
     boolean awaitsKeys() {
         return false;
+    }
+
+    /** Those that count in {@link BusyKeys}. */
+    List<Step> contendingSteps() {
+        return List.of();
+    }
+
+    /** Whether it may not wait for room in a window. */
+    boolean isUrgent() {
+        return unsettled;
     }
 
     /** Whether it may go on to the leader of that range. If not, it has ended or will be woken. */

@@ -4,8 +4,10 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Validation;
 import io.stillframe.rpc.RpcConnection;
+import java.util.List;
 import java.util.function.Function;
 
 /** A request that is safe to send any number of times just as it is: a read, or a step of a restore. */
@@ -49,6 +51,17 @@ final class RepeatableOperation<T> extends Operation<T> {
                 || request instanceof Request.Scan
                 || request instanceof Request.Time
                 || request instanceof Request.Inquire);
+    }
+
+    @Override
+    List<Step> contendingSteps() {
+        return request instanceof Request.Prepare prepare ? prepare.part().steps() : List.of();
+    }
+
+    /** The prepares in flight may be waiting for other keys that this one's transaction holds. */
+    @Override
+    boolean isUrgent() {
+        return hasBusyKey || super.isUrgent();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.RpcConnection;
@@ -240,6 +241,12 @@ final class WriteOperation<T> extends Operation<T> {
             fail(ErrorCode.OVERLOADED, "too many transactions are waiting for keys; wait for some answers");
         }
         return false;
+    }
+
+    /** Each of a proxy's callers sends one at a time on a key, so they need no refusal to slow down. */
+    @Override
+    List<Step> contendingSteps() {
+        return ordered ? List.of() : write.steps();
     }
 
     @Override

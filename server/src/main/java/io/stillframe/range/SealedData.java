@@ -17,12 +17,17 @@ public interface SealedData {
      * leader for an entry if one is needed. Fails with NOT_HERE if there is no such replica, and with UNAVAILABLE
      * after a few seconds.
      */
-    CompletableFuture<Span> awaitSealed(Key key, long timestamp);
+    default CompletableFuture<Span> awaitSealed(Key key, long timestamp) {
+        return awaitSealed(key, Span.ALL, timestamp);
+    }
+
+    /** The same for a reader of only those keys, who need not wait for transactions that hold others. */
+    CompletableFuture<Span> awaitSealed(Key key, Span wanted, long timestamp);
 
     /**
      * Reads one page from a snapshot that lasts only for this call, which waits for the disk. If the replica ends
      * before {@code end}, so does the page, and it resumes at the boundary. Fails with NOT_HERE unless a replica here
-     * owns the cursor's key and is sealed at {@code selection.to()}, and with TOOOLD if GC has passed {@code
+     * owns the cursor's key and its keys from there to {@code end} are sealed at {@code selection.to()}, and with TOOOLD if GC has passed {@code
      * selection.from()}. It also reads behind a restore's fence.
      */
     Page read(Cursor cursor, Key end, Selection selection, PageLimits limits);
@@ -36,8 +41,8 @@ public interface SealedData {
     /** What this node's replica of the key's range knows of restores. Fails with NOT_HERE if there is none. */
     Closures closuresAt(Key key);
 
-    /** A replica's span, and every period in which a restore closed some of it, at least up to {@code sealedAt}. */
-    record Closures(Span span, long sealedAt, List<ClosedPeriod> periods) {}
+    /** A replica's span, and every period in which a restore closed some of it, at least up to {@code appliedAt}. */
+    record Closures(Span span, long appliedAt, List<ClosedPeriod> periods) {}
 
     /** A key that divides this node's bytes in the span about evenly, or null. Waits for the disk. */
     @Nullable

@@ -3,7 +3,6 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
@@ -119,12 +118,7 @@ class ContendedTransactionsTest {
                 .isLessThan(from + Duration.ofSeconds(1).toNanos());
         List<Version> given =
                 ofOther.state() == Future.State.SUCCESS ? ofOther.resultNow().versions() : List.of();
-        KnownIssue.expectedToFail(
-                "the other key's feed",
-                () -> assertThat(given)
-                        .as("the other key's feed")
-                        .map(Version::key)
-                        .containsExactly(other));
+        assertThat(given).as("the other key's feed").map(Version::key).containsExactly(other);
     }
 
     @ParameterizedTest
@@ -159,35 +153,51 @@ class ContendedTransactionsTest {
         assertThat(later).isCompleted();
     }
 
-    @Test
-    void manyGuardedDebitsOfLowBalancesGetNoError() {
+    /** Increments wait if a balance is low, or if some callers set it. Leases lie apart if there are many gateways. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 30", "450, 0"})
+    void manyTransfersThatCannotShareTheirKeysGetNoError(int gatewayCount, int setters) {
         List<Key> accounts = cluster.fill(6).stream()
                 .map(start -> Key.of(start + "/balance"))
                 .toList();
         accounts.forEach(account -> cluster.result(cluster.client().increment(account, 100)));
         cluster.set("placement.balance", "off");
-        accounts.forEach(account -> cluster.call(new Admin.MoveLease(account, 2)));
+        accounts.forEach(account ->
+                cluster.call(new Admin.MoveLease(account, gatewayCount == 1 ? 2 : 1 + accounts.indexOf(account) % 3)));
         cluster.nodes.forEach(node -> cluster.moveAway(node, Duration.ofMillis(15)));
-        AsyncClient gateway = ContentionScenario.gateway(cluster.nodes.getFirst());
+        List<AsyncClient> gateways = IntStream.range(0, gatewayCount)
+                .mapToObj(_ -> ContentionScenario.gateway(cluster.nodes.getFirst()))
+                .toList();
         Random random = new Random(1);
         List<CompletableFuture<Response.Written>> writes = new ArrayList<>();
+        CompletableFuture<?>[] lastOfCaller = new CompletableFuture<?>[900];
 
         for (int round = 0; round < 100; round++) {
-            for (long busy = writes.stream().filter(write -> !write.isDone()).count(); busy < 900; busy++) {
+            for (int caller = 0; caller < lastOfCaller.length; caller++) {
+                if (lastOfCaller[caller] != null && !lastOfCaller[caller].isDone()) {
+                    continue;
+                }
                 int from = random.nextInt(6);
                 Key payer = accounts.get(from);
                 Key payee = accounts.get((from + random.nextInt(1, 6)) % 6);
                 int amount = random.nextInt(1, 60);
-                writes.add(gateway.write(new Write(
-                        List.of(new Condition.AtLeast(payer, amount)),
-                        List.of(new Step.Increment(payer, -amount), new Step.Increment(payee, amount)),
-                        false)));
+                Write write = new Write(
+                        setters == 0 ? List.of(new Condition.AtLeast(payer, amount)) : List.of(),
+                        caller < setters
+                                ? List.of(Step.delete(payer), Step.delete(payee))
+                                : List.of(new Step.Increment(payer, -amount), new Step.Increment(payee, amount)),
+                        false);
+                writes.add(gateways.get(caller % gatewayCount).write(write));
+                lastOfCaller[caller] = writes.getLast();
             }
+            writes.add(gateways.getFirst()
+                    .write(putting(
+                            List.of(Key.of(accounts.get(0) + "/" + round), Key.of(accounts.get(1) + "/" + round)))));
             cluster.runFor(Duration.ofMillis(100));
         }
+        cluster.eventually("every answer", () -> writes.stream().allMatch(Future::isDone));
 
-        KnownIssue.expectedToFail(
-                "OVERLOADED", () -> assertThat(errorsOf(writes)).isEmpty());
+        assertThat(errorsOf(writes)).isEmpty();
     }
 
     private static List<ErrorCode> errorsOf(List<CompletableFuture<Response.Written>> writes) {

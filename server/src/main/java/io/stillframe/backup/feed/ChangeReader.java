@@ -113,9 +113,9 @@ final class ChangeReader {
         if (around != null && around.getValue().contains(span)) {
             return completedFuture(new Known(unread.found(List.of(), unread.rest())));
         }
-        return Futures.on(loop, data.awaitSealed(span.start(), to)).thenApply(_ -> {
+        return Futures.on(loop, data.awaitSealed(span.start(), span, to)).thenApply(_ -> {
             SealedData.Closures closures = data.closuresAt(span.start());
-            if (closures.sealedAt() < to) {
+            if (closures.appliedAt() < to) {
                 throw new StillframeException(ErrorCode.NOT_HERE, "the replica of " + span.start() + " has changed");
             }
             return inViewOfRestores(stretch, closures, to);

@@ -30,6 +30,14 @@ public record ReplicaView(
         return Math.min(appliedAt, held.floor());
     }
 
+    /** Whether the store holds every version that this part of the span will ever have up to the timestamp. */
+    public boolean isSealed(Span part, long timestamp) {
+        return appliedAt >= timestamp
+                && (held.floor() >= timestamp
+                        || (!part.contains(shape.span())
+                                && held.unwrittenIn(part, timestamp).isEmpty()));
+    }
+
     public Route route() {
         return new Route(shape.descriptor(), leader, term);
     }

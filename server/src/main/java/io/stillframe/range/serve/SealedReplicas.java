@@ -63,8 +63,8 @@ public final class SealedReplicas implements SealedData {
     }
 
     @Override
-    public CompletableFuture<Span> awaitSealed(Key key, long timestamp) {
-        Sealing sealing = new Sealing(key, timestamp);
+    public CompletableFuture<Span> awaitSealed(Key key, Span wanted, long timestamp) {
+        Sealing sealing = new Sealing(key, wanted, timestamp);
         node.loop().execute(sealing::begin);
         return sealing.result;
     }
@@ -76,10 +76,10 @@ public final class SealedReplicas implements SealedData {
             throw notHere(cursor.key());
         }
         ReplicaView view = replica.view();
-        if (view.sealedAt() < selection.to() || !view.shape().span().contains(cursor.key())) {
+        Span wanted = new Span(cursor.key(), end);
+        if (!view.isSealed(wanted, selection.to()) || !view.shape().span().contains(cursor.key())) {
             throw notHere(cursor.key());
         }
-        Span wanted = new Span(cursor.key(), end);
         Span part = wanted.intersect(view.shape().span());
         try (Store.Snapshot snapshot = store.snapshot()) {
             // Only now, with the snapshot pinned, does ownership prove that the snapshot has the keys.
@@ -108,7 +108,7 @@ public final class SealedReplicas implements SealedData {
             throw notHere(key);
         }
         return new Closures(
-                view.shape().span(), view.sealedAt(), view.shape().fences().periods());
+                view.shape().span(), view.appliedAt(), view.shape().fences().periods());
     }
 
     @Override
@@ -129,10 +129,12 @@ public final class SealedReplicas implements SealedData {
         final CompletableFuture<Span> result = new CompletableFuture<>();
 
         private final Key key;
+        private final Span wanted;
         private final long timestamp;
         private long askedNanos = node.loop().nanoTime() - node.valueOf(ASK_EVERY);
 
-        Sealing(Key key, long timestamp) {
+        Sealing(Key key, Span wanted, long timestamp) {
+            this.wanted = wanted;
             this.key = key;
             this.timestamp = timestamp;
         }
@@ -155,7 +157,7 @@ public final class SealedReplicas implements SealedData {
                 begin();
                 return true;
             }
-            if (view.sealedAt() >= timestamp) {
+            if (view.isSealed(wanted, timestamp)) {
                 result.complete(view.shape().span());
                 return true;
             }

@@ -79,7 +79,7 @@ class AdmissionTest {
         }
 
         @Override
-        public CompletableFuture<Span> awaitSealed(Key key, long timestamp) {
+        public CompletableFuture<Span> awaitSealed(Key key, Span wanted, long timestamp) {
             return CompletableFuture.completedFuture(Span.ALL);
         }
 
