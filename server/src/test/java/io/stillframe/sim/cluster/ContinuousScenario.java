@@ -162,7 +162,11 @@ public final class ContinuousScenario {
             if (simulator.chance(0.15)) {
                 terminal.send(new JobCalls.CancelJob(job.job()));
             }
-            simulator.count("replacements: " + jobs.finish(job).state());
+            JobState state = jobs.finish(job).state();
+            simulator.count("replacements: " + state);
+            if (state != JobState.COMPLETE) {
+                world.ledger().forgetAfter(Keyspace.RESTORED, before);
+            }
         }
         replacements.add(new CollectionWatch.Replacement(before, now()));
     }

@@ -144,6 +144,7 @@ public final class RecoveryScenario {
         Map<Key, String> after = new TreeMap<>(before);
         after.keySet().removeIf(Keyspace.RESTORED::contains);
         after.putAll(wanted);
+        long newestBefore = world.ledger().newestIn(Keyspace.RESTORED);
         JobInfo job = requireNonNull(jobs.start(new JobCalls.ReplaceKeys(new JobCalls.StartRestore(
                 simulator.random().nextLong(), Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX, ModelSource.CLUSTER))));
         while (simulator.chance(0.6)) {
@@ -157,6 +158,9 @@ public final class RecoveryScenario {
         }
         JobState state = jobs.finish(job).state();
         simulator.count("replacements: " + state);
+        if (state != JobState.COMPLETE) {
+            world.ledger().forgetAfter(Keyspace.RESTORED, newestBefore);
+        }
         assertThat(tryScan())
                 .as("the keys after a replacement that is " + state)
                 .contains(state == JobState.COMPLETE ? after : before);

@@ -84,10 +84,15 @@ public final class Ledger {
         if (keys.keySet().stream()
                 .anyMatch(key ->
                         span.contains(key) && writtenBy(key, Long.MAX_VALUE).isLive())) {
-            for (Version version : select(span, Selection.changes(after, Long.MAX_VALUE))) {
-                discarded.add(version);
-                keys.get(version.key()).remove(version.timestamp());
-            }
+            forgetAfter(span, after);
+        }
+    }
+
+    /** From now on no replica, read or backup may have the span's later versions. */
+    public void forgetAfter(Span span, long after) {
+        for (Version version : select(span, Selection.changes(after, Long.MAX_VALUE))) {
+            discarded.add(version);
+            keys.get(version.key()).remove(version.timestamp());
         }
     }
 
