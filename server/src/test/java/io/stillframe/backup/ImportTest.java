@@ -120,6 +120,17 @@ class ImportTest extends ClusterFixture {
     }
 
     @Test
+    void itsKeysOpenAgainIfItsCommandStaysAway() {
+        JobInfo job = start();
+        sendOneBatch(job);
+        pass(3500);
+        assertThat(cluster.show(job).state()).isEqualTo(JobState.RUNNING);
+
+        assertThat(cluster.ended(job).error()).contains("silent for an hour");
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
     void rowsThatAreSentTwiceCountOnce() {
         JobInfo job = start();
         sendOneBatch(job);

@@ -23,8 +23,12 @@ final class ImportTally {
     private static final Duration TICK = Duration.ofSeconds(1);
     private static final Duration SILENCE = Duration.ofSeconds(5);
     private static final Duration WARN_AFTER = Duration.ofMinutes(1);
+
+    /** Time enough to run a command again, which first sorts its file. */
+    private static final Duration GIVE_UP_AFTER = Duration.ofHours(1);
+
     private static final String COMMAND =
-            "rows from its command. If that has stopped, run `stillframe import` with the same file again, or cancel the job";
+            "rows from its command. If that has stopped, run `stillframe import` with the same file again, or cancel the job. It is undone after an hour of silence";
 
     private final Term term;
     private final Loop loop;
@@ -35,6 +39,9 @@ final class ImportTally {
     private final ExtentSet missing = new ExtentSet();
     private final CompletableFuture<Outcome> loaded = new CompletableFuture<>();
     private long heardAtNanos;
+
+    /** Counted in ticks, since a command cannot be heard while this node is frozen. */
+    private Duration withoutCommand = Duration.ZERO;
 
     ImportTally(Term term, JobStore store, Job job, PhaseRun run) {
         this.term = term;
@@ -60,6 +67,7 @@ final class ImportTally {
     }
 
     List<Span> someMissing() {
+        withoutCommand = Duration.ZERO;
         return missing.toList().stream()
                 .map(Extent::span)
                 .flatMap(span -> term.leader().routes(span).stream()
@@ -70,6 +78,7 @@ final class ImportTally {
 
     /** Rows may be loaded twice, after a lost answer or by two commands. A report counts only if all of it is new. */
     void add(ReportRows report) {
+        withoutCommand = Duration.ZERO;
         heardAtNanos = loop.nanoTime();
         run.proceed(report.waitingFor());
         Output output = report.loaded();
@@ -104,6 +113,11 @@ final class ImportTally {
         if (isOpen()) {
             if (isSilentFor(SILENCE)) {
                 run.proceed(COMMAND);
+            }
+            withoutCommand = withoutCommand.plus(TICK);
+            if (withoutCommand.compareTo(GIVE_UP_AFTER) > 0) {
+                loaded.completeExceptionally(new StillframeException(
+                        ErrorCode.ERR, "its command was silent for an hour. Run the import again"));
             }
             loop.schedule(TICK, this::watch);
         }
