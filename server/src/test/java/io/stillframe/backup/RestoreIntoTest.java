@@ -4,7 +4,6 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -94,7 +93,7 @@ class RestoreIntoTest extends ClusterFixture {
         List<Admin.RangeInfo> ranges =
                 cluster.call(new Admin.ListRanges(into.start())).ranges();
         String reason = "the ranges from the new prefix on";
-        KnownIssue.expectedToFail(reason, () -> assertThat(ranges).as(reason).hasSize(1));
+        assertThat(ranges).as(reason).hasSize(1);
     }
 
     private JobInfo start(String prefix, String into) {

@@ -85,19 +85,19 @@ public final class RestoreRanges {
         return new RangeStarts(starts).within(Span.ALL);
     }
 
-    /** Makes the ranges to load into. Safe to repeat. */
+    /** Makes the ranges to load into. None is pinned yet, so they merge again if the job is given up. Safe to repeat. */
     CompletableFuture<Void> begin(Job restore, PhaseRun run, Division division, int nodes) {
         RangeStarts all = division.ofSource().atMost(PER_NODE_MAX * nodes);
         RangeStarts first = all.atMost(LOADED_PER_NODE * nodes);
-        if (!run.isStopped() && !first.equals(all)) {
+        if (!run.isStopped() && (!first.equals(all) || all.starts().stream().anyMatch(RangeStarts.Start::pinned))) {
             leader.changes()
                     .put(pending, Term.rowKey(restore.id()), new Pending(all.pack()))
                     .commit();
         }
-        return leader.splitAndScatter(startsFor(division.slices(), first)).thenCompose(_ -> split(first, true));
+        return leader.splitAndScatter(startsFor(division.slices(), first));
     }
 
-    /** Makes the others. It never fails, since the restore is complete without them. */
+    /** Makes the others, and the pins. It never fails, since the restore is complete without them. */
     CompletableFuture<Void> finish(Job restore, PhaseRun run) {
         Pending row = pending.get(Term.rowKey(restore.id()));
         if (row == null) {
