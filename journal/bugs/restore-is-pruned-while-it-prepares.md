@@ -7,8 +7,11 @@ fails cleanly. Nothing within `--keep` is lost.
 
 **Cause.** `RestoreHolds` goes by the job's plan, which is committed only at the end of that step.
 
-**Not fixed.** No fix was tried. The step could write the hold as soon as it has chosen its chain. Each refusal and each cancel in that step would then have to release it,
-also after a change of coordinator and behind a write that is still on its way. Otherwise a refused restore keeps `backup delete` waiting for a day.
-A short-lived hold would bound that, but the step would still have to wait for its write. Today a restore never waits for a write to its collection, which in a disaster may hang.
+**Fix.** The step writes a hold as soon as it has chosen its chain from the manifests. It waits for that write for at most two seconds, since in a disaster it may hang.
+A refusal or a cancel releases the hold. No row records it, so it lasts only ten minutes at a time: a later coordinator may not know of it.
 
-**Test.** `RestoreResourcesTest.itHoldsItsBackupBeforeItReadsAnyOfIt`, as a known issue.
+**In a mixed cluster** a coordinator of 0.7.0 writes no such hold.
+
+**Tests.** `RestoreResourcesTest.itHoldsItsBackupBeforeItReadsAnyOfIt` and `aRefusedRestoreLeavesNoHold`.
+
+**Cost.** One more write. A backup that is pruned between the choice and that write still fails the job cleanly, as it would have refused it a moment later.

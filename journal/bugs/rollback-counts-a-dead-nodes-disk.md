@@ -14,7 +14,8 @@ tenants' writes failed until the job was cancelled.
 
 **Tests.** `RestoreSpaceTest`, `RestoreResourcesTest.aReplacementDoesNotCountOnTheDiskOfANodeThatIsDown` and `twoRoomyDisksOfFiveAreNoMajorityOfEveryRange`.
 
-**Left.** The sum of all room is accepted first, as if replicas could lie anywhere. The second tester of the fixes to backups so filled three tight disks of five, and other
-tenants' writes were refused for 4 to 7 s, until replicas had moved. A true answer needs the bytes of the prefix on each node. `RestoreResourcesTest` has this as a known issue.
+**A second fix.** The sum of all room was accepted first, as if replicas could lie anywhere. The second tester of the fixes to backups so filled three tight disks of five, and other
+tenants' writes were refused for 4 to 7 s. Now each node must have room for its part, which goes by how many of the prefix's ranges it has. That takes
+them to be of one size (`aReplacementIsRefusedIfItWouldFillMostDisksThoughOthersHaveRoomToSpare`).
 
 **Cost.** Beside one tight disk, a rollback is refused while another node restarts. The check is made once: a node that dies later is not foreseen.

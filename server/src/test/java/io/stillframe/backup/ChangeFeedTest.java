@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -232,7 +231,10 @@ class ChangeFeedTest extends ClusterFixture {
             consumer.catchUp();
         });
 
-        KnownIssue.expectedToFail("starts at", () -> assertThat(failure).isNull());
+        assertThat(failure).isNull();
+        assertThat(consumer.given).hasSize(100);
+        pass(10);
+        assertThat(cluster.status().protections()).isEmpty();
     }
 
     @Test

@@ -4,7 +4,6 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -97,8 +96,7 @@ class RestoreResourcesTest extends ClusterFixture {
         TestCluster five = anotherCluster("c", 5);
         leaveRoom(five.nodes.subList(0, 3), KEYS * VALUE_BYTES / 2);
 
-        KnownIssue.expectedToFail(
-                "Expecting code to raise a throwable", () -> assertThatThrownBy(() -> replaceOn(five)));
+        assertThatThrownBy(() -> replaceOn(five)).hasMessageContaining("cannot fit");
     }
 
     @Test
@@ -113,7 +111,15 @@ class RestoreResourcesTest extends ClusterFixture {
 
         String reason = "whether there was a hold at the first reading";
         boolean held = heldAtEachReading.getFirst();
-        KnownIssue.expectedToFail(reason, () -> assertThat(held).as(reason).isTrue());
+        assertThat(held).as(reason).isTrue();
+    }
+
+    @Test
+    void aRefusedRestoreLeavesNoHold() {
+        assertThatThrownBy(() -> target.startRestore(NEWEST, "nobody/")).hasMessageContaining("no key starts with");
+        pass(2);
+
+        assertThat(destination.files().keySet()).noneMatch(file -> file.endsWith(".hold"));
     }
 
     @Test

@@ -3,12 +3,15 @@ package io.stillframe.backup.jobs;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.Chain;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -26,12 +29,22 @@ final class RestoreHolds {
     /** A reader's outage may last this long. A reader that is gone for good costs this much extra retention. */
     private static final Duration LIFETIME = Duration.ofDays(1);
 
+    /** Of the hold in a job's first step. No row records that one, so a later coordinator may not know to release it. */
+    private static final Duration FIRST_LIFETIME = Duration.ofMinutes(10);
+
+    private static final Duration FIRST_WAIT = Duration.ofSeconds(2);
+
+    private record Choice(Job job, String source, long from) {}
+
     /** The last try to renew or release a job's hold. */
     private record Attempt(long atNanos, boolean releases, CompletableFuture<Void> done) {}
 
     private final Term term;
     private final JobStore store;
     private final Map<Long, Attempt> attempts = new HashMap<>();
+
+    /** Of the jobs that have chosen their backups, and have no plan yet. */
+    private final Map<Long, Choice> choices = new TreeMap<>();
 
     RestoreHolds(Term term, JobStore store) {
         this.term = term;
@@ -43,9 +56,50 @@ final class RestoreHolds {
         term.leader().addWarnings(this::warnings);
     }
 
+    /** Holds the chain while its job prepares. Completes once that is written, or has failed, or takes long. */
+    CompletableFuture<Void> begin(Job job, Chain chain) {
+        long from = Math.min(chain.asOf(), chain.backups().getFirst().asOf());
+        Choice choice = new Choice(job, chain.backups().getFirst().clusterId(), from);
+        choices.put(job.id(), choice);
+        Attempt last = attempts.get(job.id());
+        CompletableFuture<Void> written = last == null || last.done().isDone() ? holdBriefly(choice) : last.done();
+        return Futures.withTimeout(term.cluster().loop(), written.copy(), FIRST_WAIT, "a hold")
+                .exceptionally(_ -> null);
+    }
+
+    private void keepUp(Choice choice) {
+        long id = choice.job().id();
+        Job job = store.find(id);
+        Attempt last = requireNonNull(attempts.get(id));
+        if (!last.done().isDone()) {
+            return;
+        }
+        if (job == null || job.phase() != Phase.PREPARING) {
+            choices.remove(id);
+            attempts.remove(id);
+            if (job == null || job.sourceCluster() == null) {
+                release(choice.job());
+            }
+        } else if (isOld(last)) {
+            holdBriefly(choice);
+        }
+    }
+
+    private CompletableFuture<Void> holdBriefly(Choice choice) {
+        Job job = choice.job();
+        long expiresAt = term.time() + FIRST_LIFETIME.toNanos();
+        CompletableFuture<Void> done =
+                ask(job, archive -> archive.hold(job.name(), choice.source(), choice.from(), expiresAt));
+        attempts.put(job.id(), new Attempt(nowNanos(), false, done));
+        return done;
+    }
+
     /** One call at a time for each job, so that no renewal comes after the release. */
     private void tick() {
-        for (Job job : List.copyOf(store.all())) {
+        List.copyOf(choices.values()).forEach(this::keepUp);
+        for (Job job : store.all().stream()
+                .filter(each -> !choices.containsKey(each.id()))
+                .toList()) {
             String source = job.sourceCluster();
             Attempt last = attempts.get(job.id());
             boolean releases = !job.phase().isSteerable();

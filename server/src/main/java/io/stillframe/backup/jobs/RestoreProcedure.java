@@ -7,6 +7,7 @@ import io.stillframe.archive.RestoreSlice;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Strays;
 import io.stillframe.backup.work.Work;
 import io.stillframe.environment.Release;
@@ -45,6 +46,7 @@ final class RestoreProcedure implements Procedure {
     private final Inheritance inheritance;
     private final Standby standby;
     private final RestoreRanges ranges;
+    private final RestoreHolds holds;
 
     RestoreProcedure(Term term, JobStore store, ReadTimes times, Provenance provenance, Inheritance inheritance) {
         this.term = term;
@@ -53,7 +55,9 @@ final class RestoreProcedure implements Procedure {
         this.inheritance = inheritance;
         this.standby = new Standby(term, times, inheritance);
         this.ranges = new RestoreRanges(term.leader());
-        new RestoreHolds(term, store).start();
+        this.holds = new RestoreHolds(term, store);
+        holds.start();
+        new HistoryForFeeds(term, store, new Protections(term, times)).start();
         term.leader()
                 .addWarnings(() -> store.unfinished().stream()
                         .filter(job -> job.phase() == Phase.FOLLOWING)
@@ -117,13 +121,18 @@ final class RestoreProcedure implements Procedure {
     /** A fence stops traffic, so whatever can be refused is refused without one. */
     private CompletableFuture<Job> prepare(Job job, PhaseRun run, RestoreFences fences) {
         run.waitFor("the collection");
-        RestoreSpace space = RestoreSpace.of(term.leader());
+        Order order = job.order();
+        RestoreSpace disks = RestoreSpace.of(term.leader());
+        RestoreSpace space =
+                order.mode().compares() ? disks.replacing(term.leader().routes(order.span())) : disks;
         RestoringCluster cluster = provenance.restoringCluster();
-        return term.archives()
-                .call(
-                        job.order().collection(),
-                        archive -> new Chosen(
-                                Strays.idOf(archive), RestoreSource.choose(archive, job.order(), space, cluster)))
+        OpenCollection collection = new OpenCollection(term.archives(), order.collection());
+        return collection
+                .call(archive -> RestoreSource.choose(archive, order, cluster))
+                .thenCompose(state -> (run.isStopped() ? CompletableFuture.allOf() : holds.begin(job, state.chain()))
+                        .thenCompose(_ -> collection.call(archive ->
+                                new Chosen(Strays.idOf(archive), RestoreSource.examine(archive, state, order, space)))))
+                .whenComplete((_, _) -> collection.close())
                 .thenCompose(chosen -> inherit(job, run, chosen.source())
                         .thenCompose(_ -> fences.check())
                         .thenApply(now -> chosen.plan(closure(job.order(), fences.afterBackups(now)), job.following())))

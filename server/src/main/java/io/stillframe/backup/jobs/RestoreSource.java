@@ -21,14 +21,19 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
     /** A key beyond this that grows too long is found only by the load, which then takes its rows back. */
     private static final long RENAMING_TRIED_BYTES = 64 << 20;
 
-    /** Refuses a restore that would bring back nothing under its prefix, or that cannot fit. */
-    static RestoreSource choose(Archive archive, Order order, RestoreSpace space, RestoringCluster cluster) {
+    /** Reads only manifests. */
+    static Archive.State choose(Archive archive, Order order, RestoringCluster cluster) {
         Archive.State state = archive.state(
                 order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
                 order.collection().cluster(),
                 order.acceptsIncomplete());
+        cluster.requireMeant(state.chain(), order, archive);
+        return state;
+    }
+
+    /** Refuses a restore that would bring back nothing under its prefix, or that cannot fit. */
+    static RestoreSource examine(Archive archive, Archive.State state, Order order, RestoreSpace space) {
         Chain chain = state.chain();
-        cluster.requireMeant(chain, order, archive);
         Renaming renaming = Renaming.orNone(order.renaming());
         Span saved = renaming.sourceOf(order.span());
         if (!order.restoresAllKeys()) {
@@ -41,8 +46,7 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
             }
         }
         // A replacement may have to write every key, and those that it overwrites stay as history.
-        RestoreSpace needed = order.mode().compares() ? space.besideFullMinority() : space;
-        needed.require(archive, chain, saved);
+        space.require(archive, chain, saved);
         return new RestoreSource(chain, archive.configurationOf(chain), state.mayLackKeys());
     }
 

@@ -9,6 +9,7 @@ import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import java.util.List;
@@ -20,9 +21,9 @@ import java.util.List;
  * <p>A wrong refusal in a disaster is worse than a wrong start, so the estimate is on the low side: rows are taken to
  * be as small in a store as in the collection, and overwritten versions are left out.
  *
- * @param majoritiesSuffice whether it is enough that every range can go on taking writes
+ * @param replaced the voters of each range whose keys it replaces. There is none if it makes ranges of its own, where there is room
  */
-record RestoreSpace(List<NodeStatus> nodes, int replicas, boolean majoritiesSuffice) {
+record RestoreSpace(List<NodeStatus> nodes, int replicas, List<List<Integer>> replaced) {
     private static final long MIB = 1 << 20;
     private static final long SLICE_BYTES = 64 * MIB;
     private static final int SAMPLES_MAX = 8;
@@ -32,12 +33,15 @@ record RestoreSpace(List<NodeStatus> nodes, int replicas, boolean majoritiesSuff
                 .filter(node -> node.state() == NodeStatus.State.ACTIVE)
                 .toList();
         int replicas = Math.min(nodes.size(), leader.settings().get(Setting.REPLICATION_FACTOR));
-        return new RestoreSpace(nodes, replicas, false);
+        return new RestoreSpace(nodes, replicas, List.of());
     }
 
     /** A range takes writes while a minority of its disks are full or down, so a change to live keys need not wait for those. */
-    RestoreSpace besideFullMinority() {
-        return new RestoreSpace(nodes, replicas, true);
+    RestoreSpace replacing(List<Route> ranges) {
+        return new RestoreSpace(
+                nodes,
+                replicas,
+                ranges.stream().map(route -> route.range().voters()).toList());
     }
 
     /** Runs on a worker. It reads data only if the manifests and catalogs leave a doubt. */
@@ -73,22 +77,31 @@ record RestoreSpace(List<NodeStatus> nodes, int replicas, boolean majoritiesSuff
     }
 
     boolean holds(long bytes) {
+        if (replaced.isEmpty()) {
+            return roomFor(bytes) >= bytes * replicas;
+        }
         List<NodeStatus> lacking = nodes.stream()
-                .filter(node -> roomOn(node) < bytes && (node.live() || node.replicas() > 0))
+                .filter(node -> node.live() ? roomOn(node) < partOf(node, bytes) : node.replicas() > 0)
                 .toList();
-        boolean fillsNoDisk = lacking.stream().noneMatch(NodeStatus::live);
-        return roomFor(bytes) >= bytes * replicas
-                || (majoritiesSuffice && (fillsNoDisk || 2 * lacking.size() < replicas));
+        return lacking.stream().noneMatch(NodeStatus::live) || 2 * lacking.size() < replicas;
     }
 
-    /** No node holds two replicas of a range, so one large disk does not make up for the small ones. */
     private long roomFor(long bytes) {
-        return nodes.stream().mapToLong(node -> Math.min(roomOn(node), bytes)).sum();
+        return nodes.stream()
+                .mapToLong(node -> Math.min(roomOn(node), partOf(node, bytes)))
+                .sum();
+    }
+
+    /** The most that it gets. No node holds two replicas of a range, so one large disk does not make up for the small ones. */
+    private long partOf(NodeStatus node, long bytes) {
+        long held =
+                replaced.stream().filter(voters -> voters.contains(node.id())).count();
+        return replaced.isEmpty() ? bytes : Math.round((double) bytes * held / replaced.size());
     }
 
     /** What it can take before it refuses writes. A node that has yet to report its disk may have any amount of room. */
     private long roomOn(NodeStatus node) {
-        if (majoritiesSuffice && !node.live()) {
+        if (!replaced.isEmpty() && !node.live()) {
             return 0;
         }
         return node.disk().totalBytes() == 0 ? Long.MAX_VALUE : node.disk().roomBytes();

@@ -20,7 +20,7 @@ class RestoreSpaceTest {
     }
 
     private static boolean holdRollback(NodeStatus... nodes) {
-        return new RestoreSpace(List.of(nodes), 3, true).holds(1 << 20);
+        return new RestoreSpace(List.of(nodes), 3, List.of(List.of(1))).holds(1 << 20);
     }
 
     private static NodeStatus node(boolean live, DiskUse disk) {

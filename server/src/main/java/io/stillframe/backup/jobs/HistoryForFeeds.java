@@ -1,0 +1,55 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.meta.Protection;
+import io.stillframe.meta.Setting;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Change feeds wait at the keys that a restore or an import has closed. So a long one holds their history, until about one
+ * retention after its end. The job does not need that itself: it lets go, and carries on, where a backup would fail.
+ */
+record HistoryForFeeds(Term term, JobStore store, Protections protections) {
+    private static final String OWNER = "feeds behind job ";
+    private static final Duration TICK = Duration.ofMillis(500);
+    private static final int RENEWALS_PER_RETENTION = 4;
+
+    void start() {
+        term.repeatWithTime(TICK, this::tick);
+    }
+
+    private void tick() {
+        Duration retention = term.leader().settings().get(Setting.HISTORY_RETENTION);
+        Map<String, Protection> held = new TreeMap<>();
+        term.leader().protections().forEach(protection -> held.put(protection.owner(), protection));
+        for (Job job : store.unfinished().stream().filter(this::mayHold).toList()) {
+            Protection earlier = held.get(OWNER + job.id());
+            long from = earlier == null ? term.leader().gcThreshold() : earlier.timestamp();
+            long renewedAt = earlier == null ? job.startedAt() : earlier.retainedFrom();
+            if (term.time() - renewedAt >= retention.toNanos() / RENEWALS_PER_RETENTION
+                    && from <= job.restore().baselineAt()
+                    && protections.diskObjection(from) == null) {
+                term.leader()
+                        .changes()
+                        .protect(Protection.forOneRetention(OWNER + job.id(), from, term.time(), retention))
+                        .commit();
+            }
+        }
+    }
+
+    /** No feed outlasts a standby, or the restore that a cluster is formed by. */
+    private boolean mayHold(Job job) {
+        return job.plan() instanceof RestorePlan plan
+                && plan.baseline() != null
+                && !(plan.closure() instanceof Closure.BehindGate)
+                && job.order().mode() != RestoreMode.FOLLOW
+                && job.order().mode() != RestoreMode.DRY_RUN
+                && term.time() - job.startedAt()
+                        <= term.leader()
+                                .settings()
+                                .get(Setting.HISTORY_MAX_HOLD)
+                                .toNanos();
+    }
+}
