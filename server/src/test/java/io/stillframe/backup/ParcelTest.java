@@ -4,7 +4,6 @@ import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
@@ -23,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore's rows travel beside the log, yet every replica ends up with them, and no file is left over. */
 class ParcelTest extends ClusterFixture {
@@ -159,8 +160,30 @@ class ParcelTest extends ClusterFixture {
         CompletableFuture<Long> write = target.client.delete(key(0));
         pass(8);
 
-        String reason = "a write with two of three nodes up";
-        KnownIssue.expectedToFail(reason, () -> assertThat(write).as(reason).isCompleted());
+        assertThat(write).as("a write with two of three nodes up").isCompleted();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void alsoIfTheOtherStopsBeforeItReturns(int stopped) {
+        cluster.load(KEYS, 4000);
+        cluster.completed(cluster.startFull());
+        odd.process().kill();
+        pass(5);
+        target.completed(target.startRestore(NEWEST, ""));
+        pass(5);
+        target.nodes.stream()
+                .filter(node -> node != odd)
+                .toList()
+                .get(stopped)
+                .process()
+                .kill();
+        pass(5);
+        odd.start();
+        pass(20);
+
+        assertThat(target.contents()).isEqualTo(cluster.contents());
+        target.load(KEYS, 1);
     }
 
     private JobInfo startSlowly() {

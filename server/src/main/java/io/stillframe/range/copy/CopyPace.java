@@ -6,6 +6,7 @@ import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /**
  * How fast this node sends copies, in bytes of rows, or takes them in, in bytes received. A receiver has a pace too, since every peer may
@@ -14,7 +15,7 @@ import java.util.Deque;
 public final class CopyPace {
     private static final Duration WAIT_MAX = Duration.ofMillis(100);
 
-    private record Step(long bytes, Runnable action) {}
+    private record Step(long bytes, BooleanSupplier isUrgent, Runnable action) {}
 
     private final Loop loop;
     private final Deque<Step> waiting = new ArrayDeque<>();
@@ -49,7 +50,16 @@ public final class CopyPace {
 
     /** Runs the step once the earlier ones are paid for. Call it on the loop. */
     void inTurn(long bytes, Runnable action) {
-        waiting.add(new Step(bytes, action));
+        inTurn(bytes, () -> false, action);
+    }
+
+    /** A step that is urgent, or becomes so while it waits, runs without being paid for. */
+    void inTurn(long bytes, BooleanSupplier isUrgent, Runnable action) {
+        if (isUrgent.getAsBoolean()) {
+            action.run();
+            return;
+        }
+        waiting.add(new Step(bytes, isUrgent, action));
         if (waiting.size() == 1) {
             runNext();
         }
@@ -57,12 +67,20 @@ public final class CopyPace {
 
     private void runNext() {
         Duration delay = flow.delay();
-        if (!delay.isZero()) {
+        Step step = delay.isZero()
+                ? waiting.element()
+                : waiting.stream()
+                        .filter(each -> each.isUrgent().getAsBoolean())
+                        .findFirst()
+                        .orElse(null);
+        if (step == null) {
             loop.schedule(delay.compareTo(WAIT_MAX) < 0 ? delay : WAIT_MAX, this::runNext);
             return;
         }
-        Step step = waiting.remove();
-        flow.charge(step.bytes());
+        waiting.remove(step);
+        if (delay.isZero()) {
+            flow.charge(step.bytes());
+        }
         if (!waiting.isEmpty()) {
             loop.execute(this::runNext);
         }

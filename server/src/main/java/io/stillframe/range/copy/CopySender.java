@@ -181,6 +181,16 @@ public final class CopySender {
         return open.values().stream().filter(copy -> !copy.sentLast).count();
     }
 
+    /** Such a range takes no writes until the copy ends, so it does not wait for a rate that is meant to spare requests. */
+    private boolean isNeededForMajority(Wish wish) {
+        List<Integer> voters = wish.replica().descriptor().voters();
+        List<Integer> silent = liveness.silentPeers();
+        long others = voters.stream()
+                .filter(voter -> voter != wish.target() && !silent.contains(voter))
+                .count();
+        return voters.contains(wish.target()) && 2 * others <= voters.size();
+    }
+
     private boolean isWanted(Wish wish) {
         return !wish.replica().isGone() && wish.replica().descriptor().hasMember(wish.target());
     }
@@ -367,7 +377,7 @@ public final class CopySender {
         }
 
         private void sendInTurn(CopySource.Part part) {
-            pace.inTurn(part.rowBytes(), () -> {
+            pace.inTurn(part.rowBytes(), () -> isNeededForMajority(wish), () -> {
                 number = part.message().number();
                 sentLast = part.isLast();
                 memory.resize(sentLast ? part.rowBytes() : Math.max(COPY_BYTES, COPIES_OF_A_PART * part.rowBytes()));
