@@ -9,12 +9,10 @@ deletes do.
 
 **Cost.** A rollback of few differences under a prefix that is larger than the free space is refused too.
 
-**Left.** If the old values do not fit in that reserve, a cancelled rollback stays closed until there is room. Undoing writes only
-the keys that the rollback changed, but each is a new version, and a disk at its floor takes no log entry at all. Opening the
-keys without it would show half a rollback. Dropping the rollback's versions from the store instead would not
-always end the wait. That order, and the one that opens the keys, are log entries too, which a majority must store or it would forget them.
-Letting them past the floor spends the room that flushing and collecting need, and [nodes that did so](../full-disks.md) could not start again.
-Above the floor it would help. That was not tried: reads, exports, merges and copies would all have to know of void versions, in a
-new format, and a mistake there shows half a rollback where today the keys only wait.
+**A second fix.** The keys still stayed closed if the old values did not fit in that reserve. Undoing now [writes no values](../taking-versions-back.md), and its
+three small entries for each range pass a disk's floor, as empty ones do. In a mixed cluster it waits as before.
+
+**Left.** A range whose majority has turned a logged row away commits nothing after it, like any range that full disks hold up. Letting rows past the floor
+spends the room that flushing and collecting need, and [nodes that did so](../full-disks.md) could not start again.
 
 **Test.** `RestoreResourcesTest.aReplacementThatCannotFitIsRefusedButAPartThatFitsIsNot`, and `UndoingTest`.

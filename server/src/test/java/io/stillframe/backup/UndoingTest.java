@@ -34,7 +34,8 @@ class UndoingTest extends ClusterFixture {
     void alsoOnceItsReserveIsUsedUp() {
         JobState state = cancelRollbackOn(new DiskUse(SimDisk.FULL.totalBytes(), 1 << 20));
 
-        KnownIssue.expectedToFail("but was: running", () -> assertThat(state).isEqualTo(JobState.CANCELLED));
+        assertThat(state).isEqualTo(JobState.CANCELLED);
+        assertThat(cluster.contents()).hasSize(200).allMatch(row -> row.value().length < 400);
     }
 
     @Test

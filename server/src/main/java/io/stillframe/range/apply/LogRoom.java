@@ -4,6 +4,7 @@ import io.stillframe.flow.MemoryBudget;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftLog;
 import io.stillframe.raft.RaftMessage;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.WriteCost;
 import io.stillframe.wal.Wal;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -182,14 +183,16 @@ public final class LogRoom {
     }
 
     /**
-     * Entries without data still pass, so that a range which nobody writes can elect a leader and be read. A probe that
-     * shows the log to be behind does not, since the answer would only have the same entries sent again. Stalled replicas
+     * Entries without data still pass, so that a range which nobody writes can elect a leader and be read. So do those that undo
+     * a restore and open its keys. A probe that shows the log to be behind does not, since the answer would only have the same entries sent again. Stalled replicas
      * leave at least as much room as they take.
      */
     public boolean turnsAway(RaftMessage.Append append, RaftLog log, boolean stalled) {
         return (written().bytes() - flushed.bytes() >= unflushedBytesMax() || (stalled && stalledBytes > spareBytes))
                 && (append.previousIndex() > log.lastIndex()
-                        || append.entries().stream().anyMatch(entry -> entry.kind() == Entry.Kind.DATA));
+                        || append.entries().stream()
+                                .anyMatch(entry ->
+                                        entry.kind() == Entry.Kind.DATA && !LogCommand.isFencing(entry.payload())));
     }
 
     private long unflushedBytesMax() {

@@ -230,6 +230,11 @@ public sealed interface LogCommand {
         };
     }
 
+    /** Whether the payload raises or lifts a fence, or removes what was loaded. Those are few and small, and add no version. */
+    static boolean isFencing(byte[] payload) {
+        return payload.length > 0 && TaggedEntries.isFencing(payload[0]);
+    }
+
     static LogForm formOf(byte[] payload) {
         return payload.length > 0 && payload[0] >= TaggedEntries.FIRST_KIND ? LogForm.TAGGED : LogForm.POSITIONAL;
     }

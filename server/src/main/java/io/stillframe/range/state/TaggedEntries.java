@@ -119,6 +119,10 @@ final class TaggedEntries {
         };
     }
 
+    static boolean isFencing(int kind) {
+        return kind == FENCE || kind == DISCARD || kind == TAKE_BACK || kind == UNFENCE;
+    }
+
     static boolean isLargeWrite(byte[] payload) {
         return payload[0] == ATTEMPT && TaggedAttempts.isLarge(FieldReader.of(payload, 1));
     }
