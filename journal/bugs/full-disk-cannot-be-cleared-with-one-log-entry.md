@@ -16,4 +16,7 @@ If an entry still does not fit, the deletion goes on with one backup, and double
 
 **Cost.** One read for each lost race. A deletion that cannot write at all leaves the newest entry without its copy, until the next entry.
 
-**Left.** The entry for one backup can need one block more than the entry before it (`alsoIfTheEntryForOneBackupTakesOneMoreBlock`, expected to fail). A reserve file would not have that limit, but must be made again after each use.
+**Second fix.** The entry for one backup can need a block more than the one before it, if that backup is in the checkpoint. The deletion then borrows the room of the copy of
+the checkpoint's first part, and writes that again once files have gone. If it is killed between, `backup verify` names the missing copy. The test is `alsoIfTheEntryForOneBackupTakesOneMoreBlock`.
+
+**An option that lost.** A reserve file. Collections of 0.7.0 have none, and it must be made again after each use.

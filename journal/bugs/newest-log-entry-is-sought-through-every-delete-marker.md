@@ -9,6 +9,10 @@ With `versions-at` every version in the folder was fetched, each time.
 
 **Fix.** `Destination.firstName` asks for 16 names, and stops at the first that is an entry. In the past it stops at the first page that settles one.
 
-**Left.** Trimming lists the whole folder once in 32 entries, and `backup verify` does too. Nothing was measured on a hosted store.
+**Second fix.** Trimming and `backup verify` listed the whole folder too. They now go by the entries' numbers. Trimming lists only after one that failed, or for an entry that came late.
+`backup verify` asks for up to 66 files that are not there.
 
-**Test.** `DeleteMarkersTest`.
+**Open.** Trimming still lists `checkpoints/`, which gets about a thirtieth as many markers. Only a listing finds the parts of a writer that lost its race, since their names
+are hashes. Nothing was measured on a hosted store.
+
+**Tests.** `DeleteMarkersTest`, and `CollectionLogTest.trimmingListsTheLogOnlyAfterItHasFailed`, whose check of `checkpoints/` is expected to fail.

@@ -19,5 +19,6 @@ node held the lease, and so in how often they crossed the slow network. It now p
 
 **Cost.** One lookup for each changed key. Undoing a change to nearly all keys may be slower than two scans were; that was not measured.
 
-**Left.** If the newest backup is a full that no incremental reaches, a promotion without `--at-once` compares every key with it.
-Nothing else says which of its keys are new, so skipping that would lose writes.
+**No fix is possible** if the newest backup is a full that no incremental reaches. A promotion without `--at-once` then compares every key with it. A full records no deletes,
+so a key that the source deleted shows only by its absence. For any block that the standby skipped, there is a source that differs from it just there.
+Only a hash for each span, kept by both sides, could spare that, and no stored full has one. `UndoingTest.norDoesOneWhoseNewestBackupIsAFull` is expected to fail.

@@ -12,6 +12,14 @@
 
 **Test.** `DirectoryDestinationTest.aFileServersOwnFolderGoesWithTheBackupThatItLiesIn`.
 
-**Left.** A file that the node may not delete still stops pruning until the operator, whom `status` tells, removes it.
-
 **Cost.** None that is known.
+
+## A file that may not be deleted
+
+It kept the files of all later backups of the same deletion, and the pass then never cleared up after merges and failed jobs.
+
+**Fix.** Each backup is erased by itself, and the pass retries unfinished deletions last. The one backup's files stay, and `status` names the file. Nothing that is stored changes.
+
+**Test.** `CollectionRepairTest.aFileThatMayNotBeDeletedKeepsNoOtherBackupsFiles`.
+
+**Cost.** A store that lists but fails every delete is asked once for each backup, not once in all.

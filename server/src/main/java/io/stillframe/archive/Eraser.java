@@ -11,6 +11,7 @@ import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.log.Entry;
 import io.stillframe.protocol.Span;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -253,19 +254,38 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
         }
     }
 
+    /** A backup whose files cannot be deleted stays barred, and holds up no other. */
     private void erase(List<String> barred) {
-        if (barred.isEmpty()) {
-            return;
-        }
+        List<String> erased = new ArrayList<>();
+        ArchiveException first = null;
         for (String id : barred) {
+            // In an outage this fails too, which ends the tries.
             Listing folder = new Listing(destination, Layout.folderOf(id));
-            // First, since a reader tells a folded round from a damaged one by that.
-            destination.delete(List.of(Layout.manifestOf(id)));
-            if (folder.deleteRest() == 0) {
-                // A folder goes only as one of its files is deleted.
-                destination.delete(List.of(Layout.markOf(id)));
+            try {
+                deleteFiles(id, folder);
+                erased.add(id);
+            } catch (ArchiveException failure) {
+                first = first == null ? failure : first;
             }
         }
+        if (!erased.isEmpty()) {
+            liftBar(erased);
+        }
+        if (first != null) {
+            throw first;
+        }
+    }
+
+    private void deleteFiles(String id, Listing folder) {
+        // First, since a reader tells a folded round from a damaged one by that.
+        destination.delete(List.of(Layout.manifestOf(id)));
+        if (folder.deleteRest() == 0) {
+            // A folder goes only as one of its files is deleted.
+            destination.delete(List.of(Layout.markOf(id)));
+        }
+    }
+
+    private void liftBar(List<String> barred) {
         Inventory.untilSettled(() -> {
             Snapshot head = inventory.head();
             Entry entry = head.entry();

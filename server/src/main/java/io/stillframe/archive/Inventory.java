@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.archive.log.DamagedLog;
 import io.stillframe.archive.log.Entry;
@@ -220,12 +221,18 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) impl
         ids.addAll(unusable);
         ids.addAll(snapshot.entry().suspects());
         Line.newestChains(listed, unusable).forEach(backup -> ids.add(backup.id()));
-        List<BackupSummary> checked = new ArrayList<>();
-        for (BackupSummary backup : listed.reversed()) {
-            if (checked.size() < CHECKED_MAX || backup.equals(farthest) || ids.contains(backup.id())) {
-                checked.add(backup);
+        RestorableTimes newest = new RestorableTimes(
+                        listed.subList(Math.max(0, listed.size() - CHECKED_MAX), listed.size()))
+                .without(unusable);
+        for (BackupSummary backup : newest.all()) {
+            RoundId round = RoundId.parse(backup.id());
+            // Where nothing may be deleted, most are rounds that no chain uses.
+            if (round == null || newest.replacing(round).isEmpty()) {
+                ids.add(backup.id());
             }
         }
-        return checked;
+        return listed.reversed().stream()
+                .filter(backup -> backup.equals(farthest) || ids.contains(backup.id()))
+                .toList();
     }
 }

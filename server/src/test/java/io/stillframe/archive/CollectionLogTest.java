@@ -7,7 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
@@ -18,6 +20,7 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CheckedJson;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Piece;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +41,34 @@ class CollectionLogTest {
     private final MemoryDestination destination = new MemoryDestination();
     private final History history = History.random(1, 300, 20);
     private final Random random = new Random(1);
+
+    @Test
+    void trimmingListsTheLogOnlyAfterItHasFailed() {
+        List<String> listed = new ArrayList<>();
+        Destination watched = (Destination) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Destination.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("listFirst")) {
+                        listed.add((String) arguments[0]);
+                    }
+                    return method.invoke(destination, arguments);
+                });
+        Archive archive = claimed(destination);
+        addFulls(new Archive(watched, History.KEY), 2, 130);
+
+        assertThat(listed).doesNotContain(Layout.LOG);
+        KnownIssue.expectedToFail(Layout.CHECKPOINTS, () -> assertThat(listed).doesNotContain(Layout.CHECKPOINTS));
+        assertThat(destination.list(Layout.LOG)).hasSizeLessThan(2 * 66);
+
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == MemoryDestination.Operation.DELETE && name.startsWith(Layout.LOG)) {
+                throw MemoryDestination.outage();
+            }
+        });
+        addFulls(archive, 200, 270);
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+        addFulls(archive, 300, 340);
+        assertThat(destination.list(Layout.LOG)).hasSizeLessThan(2 * 66);
+    }
 
     @Test
     void aPublisherThatSleepsThroughTrimmingLosesNeitherItsBackupNorAnothers() {

@@ -4,10 +4,8 @@ import static io.stillframe.archive.History.CLUSTER;
 import static io.stillframe.archive.History.full;
 import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -172,8 +170,27 @@ class CollectionRepairTest {
 
     @Test
     void alsoIfTheEntryForOneBackupTakesOneMoreBlock() {
-        KnownIssue.expectedToFail(
-                "no space", () -> assertThatNoException().isThrownBy(() -> deleteAllButOneOnFullDisk(1)));
+        deleteAllButOneOnFullDisk(1);
+
+        assertThat(ids(archive)).hasSize(1);
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    @Test
+    void aFileThatMayNotBeDeletedKeepsNoOtherBackupsFiles() {
+        addFulls(4);
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.DELETE && Layout.belongsTo("full-3", name)) {
+                throw new SetupException("permission denied", null);
+            }
+        });
+
+        assertThatThrownBy(() -> History.prune(archive, CLUSTER, 10)).hasMessageContaining("permission denied");
+
+        assertThat(archive.deletions().unfinished()).containsExactly("full-3");
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+        archive.deletions().finishDeleting();
+        assertThat(archive.deletions().unfinished()).isEmpty();
     }
 
     private void deleteAllButOneOnFullDisk(int blockBytes) {

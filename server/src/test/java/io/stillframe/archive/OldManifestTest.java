@@ -6,7 +6,6 @@ import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
@@ -136,8 +135,22 @@ class OldManifestTest {
         long manifests = read.stream()
                 .filter(name -> name.endsWith(Layout.MANIFEST_SUFFIX))
                 .count();
-        String reason = "the manifests read for a chain of two";
-        KnownIssue.expectedToFail(reason, () -> assertThat(manifests).as(reason).isLessThan(10));
+        assertThat(manifests).isLessThan(10);
+    }
+
+    @Test
+    void suchRoundsAreCheckedOnceWhatReplacedThemIsDamaged() {
+        String round = new RoundId(CLUSTER, 0, 1, 2).toString();
+        history.backUp(
+                archive,
+                full(1),
+                new BackupSpec(round, CLUSTER, Kind.INCREMENTAL, 1, 2, List.of()),
+                incremental(1, 2),
+                full(9));
+        spoil(round, false);
+        spoil("inc-1-2", false);
+
+        assertThat(open().contents().damaged()).containsOnlyKeys(round, "inc-1-2");
     }
 
     private long extend(long from) {

@@ -136,6 +136,17 @@ final class Checkpoints {
                 .toList());
     }
 
+    /** Lends the room of one part's copy. */
+    void deleteACopy(Entry entry) {
+        entry.checkpoint().stream()
+                .limit(1)
+                .forEach(part -> twins.deleteCopy(nameOf(part), stored -> decode(part, stored)));
+    }
+
+    void restoreThatCopy(Entry entry) {
+        entry.checkpoint().stream().limit(1).forEach(part -> twins.restoreCopy(nameOf(part), Layout.LOG));
+    }
+
     /** Throws the store's own refusal. */
     void requireReadable(Entry entry) {
         entry.checkpoint().stream().limit(1).forEach(part -> destination.read(nameOf(part), 0, 1));

@@ -18,9 +18,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,9 @@ public final class CollectionLog implements Keyring.EarlierKeys {
     private final Twins twins;
     private final Checkpoints checkpoints;
     private final Identities identities;
+
+    /** Whether a deletion has taken the room of a checkpoint's copy. */
+    private volatile boolean owesCopy;
 
     public CollectionLog(Destination destination) {
         this.destination = destination;
@@ -100,9 +106,15 @@ public final class CollectionLog implements Keyring.EarlierKeys {
         boolean created = next.isDeletion()
                 ? createOnFullDisk(newest, next)
                 : create(due ? checkpoints.write(next, Layout.LOG) : next, Layout.LOG);
-        requireListed(next);
-        if (created && next.number() % RECENT_MAX == 0) {
-            trim(newest, newest.number() - RECENT_MAX);
+        // It may have written a number that had been trimmed.
+        boolean isLate = requireListed(next) > next.number() + RECENT_MAX;
+        if (created && isLate) {
+            trim(newest, () -> listedBefore(next.number() + 1));
+        } else if (created && next.number() % RECENT_MAX == 0) {
+            trim(newest, () -> sinceLastTrimming(newest.number() - RECENT_MAX));
+        }
+        if (owesCopy && !next.isDeletion()) {
+            returnToCheckpoint(next);
         }
     }
 
@@ -117,7 +129,7 @@ public final class CollectionLog implements Keyring.EarlierKeys {
 
     /** Deletes all that this entry, which has been read as the newest, does not need. */
     public void trimBefore(Entry newest) {
-        trim(newest, newest.number());
+        trim(newest, () -> listedBefore(newest.number()));
     }
 
     /** The files of the log that are damaged or missing, whether or not their twins make up for it. */
@@ -130,11 +142,10 @@ public final class CollectionLog implements Keyring.EarlierKeys {
                     Stream.of(nameOf(newest))
                             .filter(_ -> newest > 0)
                             .map(name -> twins.faultOf(name, true, content -> decode(newest, content))),
-                    destination.listFirst(Layout.LOG).stream()
-                            .filter(name -> numberOf(name) > 0)
-                            .limit(4 * RECENT_MAX)
-                            .map(name -> twins.faultOf(
-                                    Layout.LOG + "/" + name, false, content -> decode(numberOf(name), content))));
+                    LongStream.rangeClosed(Math.max(1, newest - 2 * RECENT_MAX), newest)
+                            .boxed()
+                            .flatMap(number -> namesOf(number)
+                                    .map(name -> twins.faultOf(name, false, content -> decode(number, content)))));
             List<String> faults = Stream.concat(ofEntries, entry == null ? Stream.of() : checkpoints.faultsOf(entry))
                     .filter(Objects::nonNull)
                     .distinct()
@@ -162,17 +173,24 @@ public final class CollectionLog implements Keyring.EarlierKeys {
 
     /**
      * Deleting is how a full disk is cleared, so it writes no checkpoint. It may take the room of the older entries, then
-     * that of the newest one's copy, and for its own copy that of the newest.
+     * that of the newest one's copy, and for its own copy that of the newest. If it is larger than those, it borrows the
+     * room of a checkpoint's copy until its files have gone.
      */
     private boolean createOnFullDisk(Entry newest, Entry deletion) {
-        for (Runnable makeRoom : List.<Runnable>of(this::trimAll, () -> deleteCopyOf(newest), this::trimAll)) {
+        List<Consumer<ArchiveException>> ways = List.of(
+                _ -> trimAll(),
+                _ -> deleteCopyOf(newest),
+                _ -> trimAll(),
+                failure -> borrowFromCheckpoint(newest, failure),
+                _ -> trimAll());
+        for (Consumer<ArchiveException> makeRoom : ways) {
             try {
                 return create(deletion, Layout.LOG);
             } catch (ArchiveException failure) {
                 if (!failure.isRetryable()) {
                     throw failure;
                 }
-                makeRoom.run();
+                makeRoom.accept(failure);
             }
         }
         return create(deletion, Layout.LOG);
@@ -186,9 +204,23 @@ public final class CollectionLog implements Keyring.EarlierKeys {
     }
 
     private void deleteCopyOf(Entry entry) {
-        String name = nameOf(entry.number());
-        if (twins.faultOf(name, true, content -> decode(entry.number(), content)) == null) {
-            destination.deleteIfAllowed(List.of(name + Twins.COPY));
+        twins.deleteCopy(nameOf(entry.number()), content -> decode(entry.number(), content));
+    }
+
+    private void borrowFromCheckpoint(Entry entry, ArchiveException failure) {
+        if (!failure.lacksSpace()) {
+            throw failure;
+        }
+        owesCopy = true;
+        checkpoints.deleteACopy(entry);
+    }
+
+    private void returnToCheckpoint(Entry entry) {
+        try {
+            checkpoints.restoreThatCopy(entry);
+            owesCopy = false;
+        } catch (ArchiveException stillFull) {
+            // The next entry tries again, and until then `backup verify` names the copy.
         }
     }
 
@@ -196,17 +228,36 @@ public final class CollectionLog implements Keyring.EarlierKeys {
         return twins.create(nameOf(entry.number()), CheckedJson.encode(entry), requiredFolder);
     }
 
-    private void requireListed(Entry entry) {
-        Identities.requireListed(newestNumber() >= entry.number());
+    /** Gives the highest number. */
+    private long requireListed(Entry entry) {
+        long newest = newestNumber();
+        Identities.requireListed(newest >= entry.number());
+        return newest;
     }
 
-    private void trim(Entry read, long firstKept) {
+    /** A versioned bucket would list past every delete marker, so this goes by the numbers unless the last trimming failed. */
+    private List<String> sinceLastTrimming(long firstKept) {
+        long first = Math.max(1, firstKept - RECENT_MAX);
+        return namesOf(first - 1).anyMatch(name -> destination.read(name, 0, 1) != null)
+                ? listedBefore(firstKept)
+                : LongStream.range(first, firstKept)
+                        .boxed()
+                        .flatMap(CollectionLog::namesOf)
+                        .toList();
+    }
+
+    /** Oldest first, so that the next trimming sees it if some are left. */
+    private List<String> listedBefore(long firstKept) {
         String kept = prefixOf(Math.max(0, firstKept - 1));
+        return destination.listFirst(Layout.LOG).reversed().stream()
+                .map(name -> Layout.LOG + "/" + name)
+                .filter(name -> name.matches(".*/\\d{10}\\..*") && name.compareTo(kept) > 0)
+                .toList();
+    }
+
+    private void trim(Entry read, Supplier<List<String>> entries) {
         try {
-            destination.delete(destination.listFirst(Layout.LOG).stream()
-                    .map(name -> Layout.LOG + "/" + name)
-                    .filter(name -> name.matches(".*/\\d{10}\\..*") && name.compareTo(kept) > 0)
-                    .toList());
+            destination.delete(entries.get());
             checkpoints.trim(read);
         } catch (ArchiveException refusal) {
             // Nobody reads what stays, as with a key that may not delete. The next trimming tries again.
@@ -235,6 +286,10 @@ public final class CollectionLog implements Keyring.EarlierKeys {
     private static long numberOf(String name) {
         Matcher parts = NAME.matcher(name);
         return parts.matches() ? NUMBER_MAX - Long.parseLong(parts.group(1)) : 0;
+    }
+
+    private static Stream<String> namesOf(long number) {
+        return Stream.of(nameOf(number), nameOf(number) + Twins.COPY);
     }
 
     private static String nameOf(long number) {

@@ -43,6 +43,20 @@ record Twins(Destination destination) {
         throw failure;
     }
 
+    /** Frees the room of the copy, if the file is sound. */
+    <T> void deleteCopy(String name, Function<byte[], @Nullable T> decoder) {
+        if (faultOf(name, true, decoder) == null) {
+            destination.deleteIfAllowed(List.of(name + COPY));
+        }
+    }
+
+    void restoreCopy(String name, String requiredFolder) {
+        byte[] content = destination.read(name, 0, BYTES_MAX);
+        if (content != null) {
+            destination.putIfAbsent(name + COPY, content, requiredFolder);
+        }
+    }
+
     /** What is wrong with this one name, if anything. */
     <T> @Nullable String faultOf(String twin, boolean required, Function<byte[], @Nullable T> decoder) {
         byte[] content = destination.readExpected(twin, 0, BYTES_MAX);

@@ -114,7 +114,6 @@ final class Pruning {
                                 new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved),
                                 evidence);
                     }
-                    archive.deletions().finishDeleting();
                     archive.merges().sweep(now);
                     if (!abandoned.isEmpty()) {
                         archive.deletions().unfinished().stream()
@@ -122,6 +121,8 @@ final class Pruning {
                                 .forEach(archive.deletions()::discard);
                     }
                     archive.deletions().deletePlainLeftovers(clusterId);
+                    // Last, since it fails for as long as some file may not be deleted.
+                    archive.deletions().finishDeleting();
                     // Without pruning a collection grows for ever.
                     Contents contents = schedule.keepNanos() > 0
                             ? archive.contents()

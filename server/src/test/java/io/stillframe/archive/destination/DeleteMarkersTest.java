@@ -2,7 +2,6 @@ package io.stillframe.archive.destination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.log.CollectionLog;
 import java.io.IOException;
 import java.time.Instant;
@@ -81,7 +80,7 @@ class DeleteMarkersTest {
                     .filter(request -> request.query().containsKey("prefix"))
                     .map(request -> Integer.parseInt(request.query().getOrDefault("max-keys", "1000")))
                     .toList();
-            KnownIssue.expectedToFail("1000", () -> assertThat(asked).allMatch(names -> names <= 32));
+            assertThat(asked).isNotEmpty().allMatch(names -> names <= 32);
         }
     }
 
