@@ -16,5 +16,6 @@ disk. Beside several, or in a cluster too small to spare a node, it has 30 s, wh
 
 **Cost.** A nearly full disk gets its space back later by that incremental. While it stays so, there is one incremental for each retention.
 
-**Left.** If the store stays away, history grows without bound on finite disks, so either it or serving must go. It goes, and `status` names
-the gap. A paused schedule makes no extra run.
+**No more can be saved** in two cases. If the store stays away, history grows without bound on finite disks, so either it or serving must go. A paused schedule must
+make no run, since its operator may be moving or mending the collection. In both, the hold lasts until `history.max-hold` or a nearly full disk ends it, and `status` names the gap
+before and after the next full. `RestorePointsTest.aScheduleThatCanSaveNothingHoldsOnToItsBoundAndThenNamesTheGap` checks that, and passed without a change.

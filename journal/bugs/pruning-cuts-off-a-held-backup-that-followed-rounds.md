@@ -11,5 +11,4 @@ had been folded into an incremental that ends after it.
 
 **Test.** `BucketRulesTest.aHeldIncrementalKeepsALaterOneThatHasReplacedTheRoundsBeforeIt`.
 
-**Left.** While the held backup is younger than `history.retention`, the schedule exports the pruned period after it again. That takes a `--keep` below
-the retention, and hid this bug in the first two tries.
+[Another bug](schedule-exports-a-pruned-period-again.md) hid this one in the first two tries.

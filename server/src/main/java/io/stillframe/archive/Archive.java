@@ -190,7 +190,7 @@ public final class Archive implements AutoCloseable {
     /** The same, less those that {@link #verify} has found damaged. */
     public Contents verifiedContents() {
         manifests.forget();
-        return new DamageNotes(destination, inventory).contents();
+        return notes().contents();
     }
 
     /** The ids of the complete backups that are later than all in the log. */
@@ -248,7 +248,7 @@ public final class Archive implements AutoCloseable {
         Chooser among = chooserFor(asOf, clusterId);
         manifests.forget();
         Chooser.Chosen shortest = among.at(Scope.ALL, asOf, clusterId, false);
-        DamageNotes notes = new DamageNotes(destination, inventory);
+        DamageNotes notes = notes();
         return state(notes.avoidLostWrites(notes.avoid(shortest, among), among), acceptsIncomplete);
     }
 
@@ -256,15 +256,12 @@ public final class Archive implements AutoCloseable {
     State listedState(@Nullable Long asOf, @Nullable String clusterId) {
         manifests.forget();
         Chooser.Chosen shortest = chooser.at(Scope.ALL, asOf, clusterId, false);
-        return state(new DamageNotes(destination, inventory).avoidLostWrites(shortest, chooser), true);
+        return state(notes().avoidLostWrites(shortest, chooser), true);
     }
 
     /** Notes that these backups may hold writes which their cluster has lost. Says whether it could. */
     public boolean noteLostWrites(Set<String> ids) {
-        return ids.isEmpty()
-                || new DamageNotes(destination, inventory)
-                        .update(DamageNotes.OF_LOST_WRITES, ids, _ -> false)
-                        .isEmpty();
+        return ids.isEmpty() || notes().noteLostWrites(ids);
     }
 
     private Chooser chooserFor(@Nullable Long asOf, @Nullable String clusterId) {
@@ -438,6 +435,10 @@ public final class Archive implements AutoCloseable {
             throw Manifests.noSuchBackup(id);
         }
         return manifests.summaryOf(backup);
+    }
+
+    DamageNotes notes() {
+        return new DamageNotes(destination, inventory);
     }
 
     Checks checks() {

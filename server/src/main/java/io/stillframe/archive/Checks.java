@@ -67,7 +67,7 @@ final class Checks {
         return new Verifier(
                 inventory,
                 new BeyondTheLog(destination, inventory),
-                new DamageNotes(destination, inventory),
+                archive.notes(),
                 keys,
                 new DataFiles(destination, keys),
                 executor,
@@ -76,6 +76,7 @@ final class Checks {
                         chain -> archive.fingerprint(chain, Span.ALL, executor),
                         this::expiredDuringRollbacks,
                         backups,
+                        archive.notes().lostWrites(),
                         keys));
     }
 

@@ -5,6 +5,7 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,36 @@ public final class Coverage {
         return parents(clusterId, oldestRetained, heldFrom).cover(clusterId, oldestRetained);
     }
 
-    /** The same for at least the last days before the time, at a cost that does not grow with the collection. */
+    /** Whether the time has a chain, but none without a backup that is noted as unusable. */
+    public boolean restsOnDamage(String clusterId, long asOf) {
+        Set<String> noted = archive.notes().unusable();
+        if (noted.isEmpty()) {
+            return false;
+        }
+        RestorableTimes all =
+                inventory.view(archive.chainsFrom(clusterId, asOf).past(noted)).dependable();
+        return all.coversPartOf(clusterId, keys.encrypts(), asOf, asOf)
+                && !all.without(noted).coversPartOf(clusterId, keys.encrypts(), asOf, asOf);
+    }
+
+    /**
+     * The first retained time from which a schedule is to leave no gap. Before the full that its kept moments start from,
+     * pruning leaves one after each locked backup.
+     */
+    public long firstWanted(String clusterId, long oldestRetained, long keptFrom) {
+        return keptFrom <= oldestRetained
+                ? oldestRetained
+                : inventory
+                        .view(archive.chainsFrom(clusterId, oldestRetained))
+                        .dependable()
+                        .uncovered(clusterId)
+                        .stream()
+                        .mapToLong(Period::to)
+                        .filter(end -> end <= keptFrom)
+                        .reduce(oldestRetained, Math::max);
+    }
+
+    /** The backups of at least the last days before the time, at a cost that does not grow with the collection. */
     public Contents recentContents(String clusterId, long time) {
         return archive.freshView(archive.chainsFrom(clusterId, time - RECENT_NANOS))
                 .contents();

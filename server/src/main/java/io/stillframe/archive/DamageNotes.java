@@ -28,13 +28,19 @@ record DamageNotes(Destination destination, Inventory inventory) {
     /** The backup is sound, but its cluster has lost writes that it may hold. So no later state builds on it. */
     static final String OF_LOST_WRITES = ".lost-writes";
 
+    /** The full was merged for such a later state. */
+    private static final String OF_MERGED_LOST_WRITES = ".never-was";
+
+    private static final String NEVER_WAS =
+            " builds on writes that `range repair` has lost, so the cluster never had that state";
+
     /** Adds notes of one kind, and removes those that are out of date. Says why, if some damage stays without a note. */
     Optional<String> update(String kind, Set<String> damaged, Predicate<String> isSoundOrGone) {
         Set<String> noted = ids(kind);
         List<String> lacking = names(damaged.stream().filter(id -> !noted.contains(id)), kind);
         List<String> outdated = names(noted.stream().filter(isSoundOrGone), kind);
         try {
-            lacking.forEach(name -> destination.put(name, List.of(new byte[0])));
+            lacking.forEach(this::put);
             if (!outdated.isEmpty()) {
                 destination.deleteIfAllowed(outdated);
             }
@@ -46,6 +52,35 @@ record DamageNotes(Destination destination, Inventory inventory) {
                     : Optional.of("`backup list` will not know of this damage, since it could not be noted: "
                             + failure.getMessage());
         }
+    }
+
+    /** Notes these backups, and the fulls that were merged beyond them. Says whether it could. */
+    boolean noteLostWrites(Set<String> ids) {
+        if (update(OF_LOST_WRITES, ids, _ -> false).isPresent()) {
+            return false;
+        }
+        Set<String> merged = lostWrites().mergedAmong(inventory.view(Scope.ALL).possiblySound());
+        return update(OF_MERGED_LOST_WRITES, merged, _ -> false).isEmpty();
+    }
+
+    /** A full that is merged from a backup with lost writes has them too. */
+    void passOnLostWrites(Chain inputs, String fullId) {
+        if (!Collections.disjoint(ids(OF_LOST_WRITES), inputs.ids())) {
+            names(Stream.of(fullId), OF_LOST_WRITES).forEach(this::put);
+        }
+    }
+
+    LostWrites lostWrites() {
+        List<String> names = destination.list(Layout.DAMAGE);
+        return new LostWrites(ids(names, OF_LOST_WRITES), ids(names, OF_MERGED_LOST_WRITES));
+    }
+
+    /** The backups that give no right state, though their manifests are sound. */
+    Set<String> unusable() {
+        List<String> names = destination.list(Layout.DAMAGE);
+        return Stream.of(OF_DATA, OF_MERGED_LOST_WRITES)
+                .flatMap(kind -> ids(names, kind).stream())
+                .collect(Collectors.toSet());
     }
 
     /** Every backup, with the noted ones among the damaged. */
@@ -68,13 +103,14 @@ record DamageNotes(Destination destination, Inventory inventory) {
 
     /** The note may be newer than the reading on which a deletion rests. */
     void requireNoneAmongHeirs(Collection<BackupSummary> heirs) {
-        Set<String> noted = ids(OF_DATA);
+        Set<String> noted = unusable();
         heirs.stream()
                 .map(BackupSummary::id)
                 .filter(noted::contains)
                 .findFirst()
                 .ifPresent(id -> {
-                    throw ArchiveException.refused(ReadBack.refusal(id, describe(id)));
+                    throw ArchiveException.refused(
+                            ReadBack.refusal(id, ids(OF_DATA).contains(id) ? describe(id) : "it" + NEVER_WAS));
                 });
     }
 
@@ -92,15 +128,14 @@ record DamageNotes(Destination destination, Inventory inventory) {
     /** A chain to the same moment that does not lead on from lost writes. Refuses if there is none. */
     Chooser.Chosen avoidLostWrites(Chooser.Chosen first, Chooser chooser) {
         List<String> chain = first.chain().ids();
-        Set<String> noted = chain.size() == 1 ? Set.of() : ids(OF_LOST_WRITES);
-        if (noted.contains(chain.getLast()) || Collections.disjoint(noted, chain)) {
+        LostWrites lost = lostWrites();
+        if (!lost.spoil(chain)) {
             return first;
         }
-        Chooser.Chosen other = without(noted, first, chooser);
-        if (!Collections.disjoint(noted, other.chain().ids())) {
-            throw ArchiveException.refused("backup " + chain.getLast()
-                    + " builds on writes that `range repair` has lost, so the cluster never had that state."
-                    + " Choose a time before the repair, or after the next full backup");
+        Chooser.Chosen other = without(lost.all(), first, chooser);
+        if (lost.spoil(other.chain().ids())) {
+            throw ArchiveException.refused("backup " + chain.getLast() + NEVER_WAS
+                    + ". Choose a time before the repair, or after the next full backup");
         }
         return other;
     }
@@ -119,8 +154,16 @@ record DamageNotes(Destination destination, Inventory inventory) {
                 : other;
     }
 
+    private void put(String name) {
+        destination.put(name, List.of(new byte[0]));
+    }
+
     private Set<String> ids(String kind) {
-        return destination.list(Layout.DAMAGE).stream()
+        return ids(destination.list(Layout.DAMAGE), kind);
+    }
+
+    private static Set<String> ids(List<String> names, String kind) {
+        return names.stream()
                 .filter(name -> name.endsWith(kind))
                 .map(name -> name.substring(0, name.length() - kind.length()))
                 .collect(Collectors.toSet());

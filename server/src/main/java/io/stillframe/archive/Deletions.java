@@ -101,7 +101,7 @@ public final class Deletions {
         boolean mayDelete = Ownership.mayDelete(inventory.head(), clusterId);
         List<String> folded = !mayDelete
                 ? List.of()
-                : new FoldedRounds(destination, keys, holds, eraser)
+                : new FoldedRounds(destination, keys, holds, archive.notes(), eraser)
                         .delete(clusterId, Math.max(0, foldedBy - Coverage.RECENT_NANOS), endedBy, evidence);
         if (mayDelete && evidence.wanted().isEmpty()) {
             foldedBy = endedBy;

@@ -2,14 +2,19 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.VersionSource;
+import io.stillframe.archive.format.Window;
 import io.stillframe.protocol.Span;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a collection for one who has a cluster's state at some time, and keeps up with its backups. The rules of {@link Archive} apply. */
@@ -59,9 +64,64 @@ public final class Follower {
 
     /** The cluster's newest state, with as much care as {@link #latest} takes. */
     public Chain newestChain(String clusterId, boolean quick) {
-        return chooser(quick)
-                .at(archive.chainsFrom(clusterId, Long.MAX_VALUE), null, clusterId, quick)
-                .chain();
+        Chooser.Chosen shortest =
+                chooser(quick).at(archive.chainsFrom(clusterId, Long.MAX_VALUE), null, clusterId, quick);
+        return archive.notes().avoidLostWrites(shortest, chooser(quick)).chain();
+    }
+
+    /**
+     * What to try after a chain has failed. It takes turns with the chains from earlier fulls that are later than a time,
+     * newest first. Each of those goes as far as it can.
+     */
+    public Chain inTurnWith(Chain newest, long fullsAfter, int turn) {
+        BackupSummary base = newest.route().backups().getFirst();
+        LostWrites lost = archive.notes().lostWrites();
+        Chooser.Chosen chosen = chooser.choose(Scope.ALL, view -> {
+            RestorableTimes timeline = view.dependable().only(keys::opens);
+            IncompleteBackups incomplete = view.contents().incomplete();
+            List<BackupSummary> fulls = timeline.backupsOf(base.clusterId()).reversed().stream()
+                    .filter(full -> full.startsChain() && fullsAfter < full.asOf() && full.asOf() < base.asOf())
+                    .toList();
+            int index = turn % (fulls.size() + 1) - 1;
+            if (index < 0) {
+                return null;
+            }
+            List<BackupSummary> links = new ArrayList<>(List.of(fulls.get(index)));
+            links.addAll(timeline.lineOf(base).following(links.getFirst().asOf()));
+            Route route = new Route(links, links.getLast().asOf());
+            boolean unfit = lost.spoil(route.ids())
+                    || links.stream().anyMatch(incomplete::mayLackKeys)
+                    || timeline.restoreOfAllKeysAt(route).isPresent();
+            return unfit ? null : route;
+        });
+        return chosen == null ? newest : chosen.chain();
+    }
+
+    /**
+     * Whether the incrementals would leave a follower with writes that a repair has lost, if each of its keys is as of some
+     * time in the window. The backup that brought it those may have been deleted.
+     */
+    public boolean keepLostWrites(Chain incrementals, Window held) {
+        List<BackupSummary> links = incrementals.route().backups();
+        Stream<Window> saved = incrementals.backups().stream()
+                .flatMap(backup -> Stream.ofNullable(Configuration.in(backup, keys.keyOf(backup))))
+                .flatMap(configuration -> configuration.lost().stream());
+        return Stream.concat(saved, notedLosses(links.getFirst().clusterId(), held.first()))
+                .distinct()
+                .filter(loss -> loss.last() < incrementals.asOf())
+                .anyMatch(loss -> (loss.first() <= held.last() && held.first() <= loss.last())
+                        || links.stream().anyMatch(link -> loss.contains(link.asOf())));
+    }
+
+    /** The backups of version 0.7.0 tell of no loss. */
+    private Stream<Window> notedLosses(String clusterId, long since) {
+        Set<String> noted = archive.notes().lostWrites().all();
+        return noted.isEmpty()
+                ? Stream.of()
+                : inventory.snapshot(Scope.since(since)).backups().stream()
+                        .filter(backup -> noted.contains(backup.id())
+                                && backup.clusterId().equals(clusterId))
+                        .map(backup -> new Window(backup.asOf(), backup.asOf()));
     }
 
     /**

@@ -1,6 +1,8 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.KeyRefused;
 import io.stillframe.archive.format.StateHash;
 import io.stillframe.protocol.Span;
 import java.util.Iterator;
@@ -33,6 +35,8 @@ final class InputsHash {
                     hash = new StateHash.Builder();
                 }
                 return keys.advance(bytesWanted, hash::add);
+            } catch (KeyRefused refusal) {
+                throw new SetupException(String.valueOf(refusal.getMessage()), refusal);
             } catch (ArchiveException failure) {
                 if (failure.mayPass()) {
                     throw failure;

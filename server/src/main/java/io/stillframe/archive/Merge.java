@@ -103,6 +103,7 @@ public final class Merge {
     public void complete(@Nullable RangeStarts ranges, RandomGenerator random) {
         try {
             requireGoingOn();
+            archive.notes().passOnLostWrites(chain, id());
             archive.publisher(spec(ranges != null ? ranges : archive.rangesOf(chain)), false)
                     .mergedFrom(chain.backups().getFirst())
                     .publish(this::forEachPiece, random);

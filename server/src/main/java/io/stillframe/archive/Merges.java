@@ -251,8 +251,9 @@ public final class Merges {
         Stream<RestorableTimes> fromMerged = all.backupsOf(full.clusterId()).stream()
                 .filter(base -> MergeId.isMerged(base.id()) && exportedAt < base.asOf() && base.asOf() < full.asOf())
                 .map(base -> all.only(backup -> !backup.startsChain() || backup.equals(base)));
+        LostWrites lost = archive.notes().lostWrites();
         return Stream.concat(Stream.of(exported), fromMerged)
-                .flatMap(among -> Stream.ofNullable(among.chainAround(full)))
+                .flatMap(among -> Stream.ofNullable(lost.chainAround(full, among)))
                 .iterator();
     }
 

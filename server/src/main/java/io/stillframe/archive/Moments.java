@@ -8,9 +8,9 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** A set of timestamps, as windows in rising order of which no two share one. */
-record Moments(List<Window> windows) {
+public record Moments(List<Window> windows) {
     /** Joins the windows that share a timestamp. Mere neighbours stay apart. */
-    static Moments of(Stream<Window> windows) {
+    public static Moments of(Stream<Window> windows) {
         List<Window> joined = new ArrayList<>();
         windows.sorted(Comparator.comparingLong(Window::first))
                 .forEach(window -> joined.add(joinedToLast(joined, window)));

@@ -31,6 +31,7 @@ final class Prover {
     private final Function<Chain, Fingerprint> hasher;
     private final Function<Chain, Fingerprint> expiredDuringRollbacks;
     private final RestorableTimes timeline;
+    private final LostWrites lost;
     private final Map<String, Manifest> manifests = new HashMap<>();
     private final Map<String, BackupSummary> summaries = new HashMap<>();
     private final Map<Manifest, Fingerprint> ofFulls = new HashMap<>();
@@ -41,7 +42,9 @@ final class Prover {
             Function<Chain, Fingerprint> hasher,
             Function<Chain, Fingerprint> expiredDuringRollbacks,
             Collection<Manifest> backups,
+            LostWrites lost,
             Keyring keys) {
+        this.lost = lost;
         this.recorded = recorded;
         this.hasher = hasher;
         this.expiredDuringRollbacks = expiredDuringRollbacks;
@@ -77,6 +80,14 @@ final class Prover {
                     && Stream.of(own, earlier, chainFromBeforeRollbacks(backup))
                             .filter(Objects::nonNull)
                             .noneMatch(chain -> countsExpiredKeys(ofCluster, held, chain, onRead))) {
+                boolean expiredKeysAreGone =
+                        backup.restoresAt(backup.asOf()).anyMatch(restore -> restore.replaced() != null)
+                                && chainFromBeforeRollbacks(backup) == null;
+                if (expiredKeysAreGone && ofCluster.keys() > held.keys()) {
+                    throw ArchiveException.refused(
+                            "backup %s cannot be compared with its fingerprint, which counts %d more keys. Version 0.7.0 counted those that expired during a rollback, and the backups from before it were not read. Take a full backup, and keep these"
+                                    .formatted(backup.id(), ofCluster.keys() - held.keys()));
+                }
                 throw mismatch(backup, held, ofCluster, "the cluster had");
             }
             proofs.add(new Proof(backup.id(), held.hex(), held.keys(), Proof.Witness.CLUSTER));
@@ -122,7 +133,9 @@ final class Prover {
     }
 
     private @Nullable Chain chainWithout(Manifest full) {
-        return full.restoreOfAllKeysAt(full.asOf()).isPresent() ? null : opened(timeline.chainAround(summaryOf(full)));
+        return full.restoreOfAllKeysAt(full.asOf()).isPresent()
+                ? null
+                : opened(lost.chainAround(summaryOf(full), timeline));
     }
 
     private BackupSummary summaryOf(Manifest backup) {

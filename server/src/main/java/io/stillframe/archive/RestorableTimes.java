@@ -285,7 +285,7 @@ final class RestorableTimes {
         return chain;
     }
 
-    private Optional<RestoreNote> restoreOfAllKeysAt(Route chain) {
+    Optional<RestoreNote> restoreOfAllKeysAt(Route chain) {
         return backupsOf(chain.backups().getFirst().clusterId()).reversed().stream()
                 .filter(backup -> !backup.restoresRunning().isEmpty())
                 .flatMap(backup -> backup.restoreOfAllKeysAt(chain.asOf()).stream())

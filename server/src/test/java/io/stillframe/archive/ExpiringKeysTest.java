@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Kind;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +96,11 @@ class ExpiringKeysTest {
         backUp(new BackupSpec("during", History.CLUSTER, Kind.FULL, 0, 30, rollback.apply(30L)), List.of());
 
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+
+        archive.deletions().delete(Set.of("before"), 0, Runnable::run);
+        List<String> problems = archive.verify(null, Runnable::run).problems();
+        KnownIssue.expectedToFail(
+                "cannot be compared", () -> assertThat(problems).isEmpty());
     }
 
     @Test

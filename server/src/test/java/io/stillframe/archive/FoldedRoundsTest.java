@@ -115,6 +115,17 @@ class FoldedRoundsTest {
     }
 
     @Test
+    void anIncrementalThatIsNotedAsDamagedKeepsOnlyItsOwnRounds() {
+        history.backUp(archive, History.incremental(100, 200), History.incremental(200, 250));
+        History.flipABitOf(destination, "inc-100-200");
+        archive.verify(null, Runnable::run);
+        Evidence fromBeforeTheDamage = new Evidence(List.of("inc-100-200", "inc-200-250"));
+
+        assertThat(archive.deletions().deleteFoldedRounds(History.CLUSTER, 250, fromBeforeTheDamage))
+                .containsExactly(round(0, 200, 250).id());
+    }
+
+    @Test
     void aDamagedReplacementReplacesNothing() {
         history.backUp(archive, History.incremental(100, 250));
         destination.files().keySet().removeIf(name -> name.matches("data/inc-100-250/.*data"));

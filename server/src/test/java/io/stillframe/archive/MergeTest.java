@@ -474,6 +474,45 @@ class MergeTest {
     }
 
     @Test
+    void inputsThatNeedALaterKeyAreNotTakenForDamaged() {
+        plantMergeThatLacksAVersion("full-100", 250);
+        archive.ownership().changeKey(History.CLUSTER, NEXT_KEY, null, random);
+        history.backUp(new Archive(destination, NEXT_KEY), History.incremental(200, 310));
+        Archive withFormerKey = new Archive(destination, History.KEY);
+
+        assertThatThrownBy(() -> withFormerKey.deletions().delete(Set.of("full-100", "inc-100-200"), 0, Runnable::run))
+                .hasMessageContainingAll("could not be checked", "--key-file");
+    }
+
+    @Test
+    void aMergeThatWentRoundLostWritesIsComparedWithTheSameWayRound() {
+        List<Version> withLostWrite = List.of(new Version(Key.of("lost"), 205, new byte[1]));
+        History.backUpExactly(archive, History.incremental(100, 210), withLostWrite);
+        archive.noteLostWrites(Set.of("inc-100-210"));
+        archive.merges().proofs().record(merge(merger, 250L));
+
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+        assertThat(History.prune(archive, History.CLUSTER, 300)).contains("full-100");
+    }
+
+    @Test
+    void fullsThatAnEarlierReleaseMergedFromLostWritesAreRefusedLikeTheirInputs() {
+        merge(merger, 250L);
+        archive.merges().proofs().record(merge(merger, 260L));
+
+        archive.noteLostWrites(Set.of("inc-100-200"));
+        merge(merger, 200L);
+
+        assertThat(archive.state(200L, null, false).chain().asOf()).isEqualTo(200);
+        for (long asOf : new long[] {210, 250, 260, 300}) {
+            assertThatThrownBy(() -> archive.state(asOf, null, false)).hasMessageContaining("never had that state");
+        }
+        assertThatThrownBy(() -> merge(merger, 300L)).hasMessageContaining("never had that state");
+        assertThatThrownBy(() -> History.prune(archive, History.CLUSTER, 300))
+                .hasMessageContaining("nothing was deleted");
+    }
+
+    @Test
     void inputsThatTheStoreCannotReadForNowAreNotTakenForDamaged() {
         archive.merges().proofs().record(merge(merger, 250L));
         destination.beforeEachCall((operation, name) -> {

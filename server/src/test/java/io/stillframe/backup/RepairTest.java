@@ -4,7 +4,6 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -637,11 +636,59 @@ class RepairTest {
         cluster.completed(cluster.startIncremental());
 
         standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
-        List<Version> kept = standby.contents();
-        List<Version> source = cluster.contents();
-        KnownIssue.expectedToFail(
-                "the standby's keys",
-                () -> assertThat(kept).as("the standby's keys").isEqualTo(source));
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void norOfSuchABackupThatItHadAppliedInPart() {
+        form(3);
+        cluster.completed(cluster.startFull());
+        TestCluster standby = new TestCluster(simulator, "b", 3, destination);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        standby.set("restore.rate", "1KiB");
+        pass(3);
+        node(3).cutPower();
+        pass(3);
+        cluster.load(KEYS, 3000);
+        JobInfo withLostWrites = cluster.completed(cluster.startIncremental());
+        standby.untilWaitingFor(following, "restore.rate");
+        pass(20);
+        assertThat(standby.call(new JobCalls.PauseJob(following.job())).asOf()).isLessThan(withLostWrites.asOf());
+        destroy(1, 2);
+        node(3).start();
+        archive.deletions().delete(Set.of(withLostWrites.id()), Long.MAX_VALUE, Runnable::run);
+
+        repair(new RepairRanges(lost, URI, null, false, false, true, false));
+        cluster.completed(cluster.startIncremental());
+
+        standby.set("restore.rate", "unlimited");
+        standby.call(new JobCalls.ResumeJob(following.job()));
+        standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aStandbyDoesNotFollowAChainThatAnEarlierReleaseLedOnFromLostWrites() {
+        long withLostWrite = repairBehindABackup();
+        TestCluster standby = new TestCluster(simulator, "b", 3, destination);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        standby.call(new JobCalls.PauseJob(following.job()));
+        long after = cluster.await(cluster.client::now);
+        History.backUpExactly(
+                archive,
+                new BackupSpec("old", cluster.status().clusterId(), Kind.INCREMENTAL, withLostWrite, after, List.of()),
+                List.of());
+        archive.noteLostWrites(Set.of(archive.chain(withLostWrite).ids().getLast()));
+
+        standby.call(new JobCalls.ResumeJob(following.job()));
+        pass(20);
+        assertThat(standby.show(following).asOf()).isEqualTo(withLostWrite);
+        assertThat(standby.status().warnings()).anyMatch(warning -> warning.contains("never had that state"));
+
+        cluster.completed(cluster.startFull());
+        standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
+
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
     }
 
     /** Gives the time of a backup by hand that has a write of the first key, which the repair loses. */

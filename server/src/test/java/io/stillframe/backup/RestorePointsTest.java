@@ -3,11 +3,17 @@ package io.stillframe.backup;
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.History;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.meta.DiskUse;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.List;
@@ -78,6 +84,95 @@ class RestorePointsTest extends ClusterFixture {
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("leaves a gap"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aScheduleThatCanSaveNothingHoldsOnToItsBoundAndThenNamesTheGap(boolean paused) {
+        cluster.set("history.max-hold", "200s");
+        holdOldHistory();
+        long saved = archive.list().getFirst().asOf();
+        SimDisk disk = cluster.nodes.getFirst().disk;
+        DiskUse usual = disk.use;
+        if (paused) {
+            cluster.call(new ScheduleCalls.PauseSchedule(1));
+        } else {
+            beginOutage();
+        }
+        pass(100);
+        assertThat(cluster.status().gcThreshold()).isLessThanOrEqualTo(saved);
+
+        disk.use = paused ? SimDisk.NEARLY_FULL : usual;
+        pass(paused ? 20 : 500);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("leaves a gap"));
+
+        disk.use = usual;
+        endOutage();
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(250);
+        assertThat(archive.contents().restorable()).hasSize(2);
+        assertThat(cluster.status().warnings())
+                .anyMatch(warning -> warning.contains("no moment between " + Timestamps.toInstant(saved)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theTimeAfterAPromotionIsSavedIfItIsRetainedAndOtherwiseNamed(boolean late) {
+        holdOldHistory();
+        TestCluster standby = anotherCluster("b", 1);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        cluster.nodes.forEach(TestNode::cutPower);
+        standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
+        long written = standby.await(() -> standby.client.put(TestCluster.key(0), new byte[7]));
+        standby.await(() -> standby.client.put(TestCluster.key(0), new byte[8]));
+        pass(late ? 40 : 2);
+
+        standby.call(new ScheduleCalls.ResumeSchedule(1, true));
+        pass(130);
+
+        if (late) {
+            assertThat(standby.status().warnings()).anyMatch(warning -> warning.contains("has a gap"));
+        } else {
+            assertThat(standby.status().warnings()).noneMatch(warning -> warning.contains("gap"));
+            assertThat(History.restore(archive, written)).hasSize(10).anyMatch(row -> row.value().length == 7);
+            assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void aScheduleTakesAFullWheneverItsChainIsFoundDamaged() {
+        cluster.call(new CreateSchedule(1, URI, null, NEVER, "*/10 * * * * *", 0));
+        pass(30);
+
+        for (int count = 2; count <= 3; count++) {
+            History.flipABitOf(destination, fulls().getLast().id());
+            archive.verify(null, Runnable::run);
+            pass(40);
+
+            assertThat(fulls()).hasSize(count);
+            assertThat(History.restore(archive, null)).hasSize(10);
+        }
+    }
+
+    @Test
+    void aPeriodThatPruningHasGivenUpIsNeitherExportedAgainNorNamed() {
+        cluster.set("history.retention", "1h");
+        destination.lock(
+                Layout.manifestOf(cluster.completed(cluster.startFull()).id()));
+        cluster.call(new CreateSchedule(
+                1,
+                URI,
+                null,
+                "*/20 * * * * *",
+                "*/5 * * * * *",
+                Duration.ofSeconds(10).toNanos()));
+        pass(90);
+
+        for (int seconds = 0; seconds < 60; seconds++) {
+            pass(1);
+            assertThat(archive.contents().restorable().getFirst()).matches(locked -> locked.from() == locked.to());
+            assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("gap"));
+        }
+    }
+
     @Test
     void historyIsSavedBeforeMaxHoldEnds() {
         cluster.set("history.max-hold", "50s");
@@ -108,6 +203,10 @@ class RestorePointsTest extends ClusterFixture {
         pass(40);
 
         assertThat(archive.list()).hasSizeGreaterThan(4).isEqualTo(before);
+    }
+
+    private List<BackupSummary> fulls() {
+        return archive.list().stream().filter(BackupSummary::startsChain).toList();
     }
 
     private void holdOldHistory() {

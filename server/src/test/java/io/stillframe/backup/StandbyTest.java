@@ -152,6 +152,23 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void itGoesAsFarAsAnOlderFullIfTheNewestIsDamaged() {
+        standby.call(new JobCalls.PauseJob(job.job()));
+        cluster.load(50, 7);
+        JobInfo sound = cluster.completed(cluster.startFull());
+        cluster.load(70, 9);
+        loseAFileOf(cluster.completed(cluster.startFull()));
+        standby.call(new JobCalls.ResumeJob(job.job()));
+        standby.call(new JobCalls.PromoteJob(job.job(), false));
+
+        pass(120);
+
+        assertThat(standby.show(job).asOf()).isEqualTo(sound.asOf());
+        assertThat(standby.show(job).state()).isEqualTo(JobState.RUNNING);
+        assertPromotesTo(sound, true);
+    }
+
+    @Test
     void itLeavesADamagedFullForTheIncrementalsThatRunPastIt() {
         standby.call(new JobCalls.PauseJob(job.job()));
         cluster.load(50, 7);

@@ -24,17 +24,20 @@ import org.jspecify.annotations.Nullable;
  * @param ranges {@linkplain RangeStarts#pack packed}; only a full backup has them, and none before version 0.5.0
  * @param soundPast in a full, that its cluster had been formed and recovered by its first moment, so one without keys was empty
  * @param unsettled when its timestamps may not have shown the time of day
+ * @param lost the periods in which repairs may have lost writes. No incremental takes those out of a state that has them
  */
 public record Configuration(
         SortedMap<String, String> settings,
         List<JsonNode> schedules,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Key ranges,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean soundPast,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UnsettledPeriod> unsettled) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UnsettledPeriod> unsettled,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Window> lost) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
 
     public Configuration {
         unsettled = Objects.requireNonNullElse(unsettled, List.of());
+        lost = Objects.requireNonNullElse(lost, List.of());
     }
 
     public Configuration(SortedMap<String, String> settings, List<JsonNode> schedules) {
@@ -43,15 +46,19 @@ public record Configuration(
 
     public Configuration(
             SortedMap<String, String> settings, List<JsonNode> schedules, List<UnsettledPeriod> unsettled) {
-        this(settings, schedules, null, false, unsettled);
+        this(settings, schedules, null, false, unsettled, List.of());
     }
 
     public Configuration withRanges(RangeStarts starts) {
-        return new Configuration(settings, schedules, starts.pack(), soundPast, unsettled);
+        return new Configuration(settings, schedules, starts.pack(), soundPast, unsettled, lost);
     }
 
     public Configuration withSoundPast(boolean sound) {
-        return new Configuration(settings, schedules, ranges, sound, unsettled);
+        return new Configuration(settings, schedules, ranges, sound, unsettled, lost);
+    }
+
+    public Configuration withLost(List<Window> windows) {
+        return new Configuration(settings, schedules, ranges, soundPast, unsettled, windows);
     }
 
     /** Also without all else that is only about one full. */

@@ -1,6 +1,5 @@
 package io.stillframe.archive.format;
 
-import io.stillframe.archive.destination.ArchiveException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +73,9 @@ public final class Keyring {
         }
         String name = "backup " + backup.id();
         if (backup.keyId() == null) {
-            throw ArchiveException.refused(name + " is not encrypted. Leave out the key file");
+            throw new KeyRefused(name + " is not encrypted. Leave out the key file");
         }
-        throw ArchiveException.refused(name + " is encrypted with key " + backup.keyId()
+        throw new KeyRefused(name + " is encrypted with key " + backup.keyId()
                 + (given == null ? "" : ", not with the given key " + given.id())
                 + ". Give its key file with --key-file");
     }

@@ -55,10 +55,15 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         }
     }
 
-    /** The history that a backup can start in: all that is retained, and what its schedule holds of that, or 0. */
-    private record Retained(long oldest, long heldFrom, LostWindows.Snapshot lost) {
+    /**
+     * The history that a backup can start in.
+     *
+     * @param heldFrom what its schedule holds of that, or 0
+     * @param recoveredAt when the cluster took another's place, if its history is whole since then, or 0
+     */
+    private record Retained(long oldest, long heldFrom, long keptFrom, long recoveredAt, LostWindows.Snapshot lost) {
         long firstStartIn(Archive archive, String clusterId) {
-            return lost.firstStartIn(archive, clusterId, oldest);
+            return archive.coverage().firstWanted(clusterId, lost.firstStartIn(archive, clusterId, oldest), keptFrom);
         }
     }
 
@@ -97,7 +102,13 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         Claim claim = new Claim(term, location.takeOver());
         long oldest = times.firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
-        Retained retained = new Retained(oldest, schedules.heldFrom(schedule), times.windows.snapshotFor(location));
+        long recoveredAt = times.recoveredAt();
+        Retained retained = new Retained(
+                oldest,
+                schedules.heldFrom(schedule),
+                schedules.keptFrom(schedule),
+                times.windows.wholeSince(Long.MAX_VALUE) <= recoveredAt ? recoveredAt : 0,
+                times.windows.snapshotFor(location));
         boolean waitedEnough = run.outage().hasLasted(MANIFESTS_PATIENCE);
         return term.archives()
                 .call(location, archive -> {
@@ -224,7 +235,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         return new Start(collectionId, start);
     }
 
-    /** No encrypted incremental can follow a plain one, so a schedule's first encrypted full holds the time between. */
+    /** No encrypted incremental can follow a plain one, so a schedule's first encrypted full holds the time between. Likewise a recovered cluster's first full. */
     private long startOfFull(Archive archive, Retained retained, boolean leavesNoGap, boolean waitedEnough) {
         if (!leavesNoGap) {
             return 0;
@@ -233,6 +244,9 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
             String clusterId = term.cluster().clusterId();
             Cover cover =
                     archive.coverage().cover(clusterId, retained.firstStartIn(archive, clusterId), retained.heldFrom());
+            if (cover.newest() == 0 && retained.heldFrom() == 0) {
+                return retained.recoveredAt();
+            }
             return cover.followable() ? 0 : cover.unsavedAfter();
         } catch (ArchiveException failure) {
             if (!waitedEnough || Trouble.of(failure).fatal()) {

@@ -64,7 +64,7 @@ public final class Coordinator {
         this.times = new ReadTimes(store, provenance, new LostWindows(term.leader()));
         this.protections = new Protections(term, times);
         this.summariser = new Summariser(term, store);
-        this.inheritance = new Inheritance(term, schedules);
+        this.inheritance = new Inheritance(term, schedules, times.windows);
         this.backups = new BackupProcedure(term, store, times, inheritance, schedules);
         this.restores = new RestoreProcedure(term, store, times, provenance, inheritance);
         this.imports = new ImportProcedure(term, store, times, restores);

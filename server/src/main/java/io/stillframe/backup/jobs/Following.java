@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,23 @@ public record Following(
      *
      * @param asOf the source's time that the keys have once it is done
      * @param last whether the keys open after it
+     * @param triedTo the later time of a failed round that it replaces, or 0
      */
-    public record Round(Way way, List<String> chain, long asOf, boolean last) {}
+    public record Round(
+            Way way,
+            List<String> chain,
+            long asOf,
+            boolean last,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long triedTo) {
+        Round(Way way, List<String> chain, long asOf, boolean last) {
+            this(way, chain, asOf, last, 0);
+        }
+
+        /** The latest time that some key may be at until it is done. */
+        long furthest() {
+            return Math.max(asOf, triedTo);
+        }
+    }
 
     Following beginning(Round next) {
         return new Following(rounds + 1, next, promotion, problem, needsKey, failures);
@@ -57,7 +73,7 @@ public record Following(
     }
 
     Following stoppedBy(String reason, boolean forKey) {
-        Round unplanned = round == null ? null : new Round(Way.UNPLANNED, List.of(), round.asOf(), false);
+        Round unplanned = round == null ? null : new Round(Way.UNPLANNED, List.of(), round.furthest(), false);
         boolean roundFailed = round != null && round.way() != Way.UNPLANNED;
         return new Following(rounds, unplanned, promotion, reason, forKey, roundFailed ? failures + 1 : failures);
     }

@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.Moments;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
@@ -124,6 +125,11 @@ public final class LostWindows {
 
     public Snapshot snapshotFor(Location collection) {
         return new Snapshot(windows().toList(), chainsFrom(collection, OPEN));
+    }
+
+    /** Those of finished repairs. There may be one for each range, so they are joined. */
+    List<Window> ended() {
+        return Moments.of(windows().filter(window -> window.last() != OPEN)).windows();
     }
 
     private Stream<Window> windows() {

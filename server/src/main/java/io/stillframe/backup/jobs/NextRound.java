@@ -8,6 +8,7 @@ import io.stillframe.archive.Follower;
 import io.stillframe.archive.IncompleteBackups;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.Window;
 import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
 import io.stillframe.backup.jobs.Following.Way;
@@ -24,8 +25,12 @@ record NextRound(Round round, @Nullable Configuration configuration) {
     /** Bounds the work that a new coordinator repeats, and the files that a lane has open. */
     private static final int BACKUPS_MAX = 32;
 
-    /** Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer. */
-    static Optional<NextRound> find(Archive archive, RestorePlan plan, boolean acceptsIncomplete) {
+    /**
+     * Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer.
+     *
+     * @param upgraded whether every node knows {@link Round#triedTo}
+     */
+    static Optional<NextRound> find(Archive archive, RestorePlan plan, boolean acceptsIncomplete, boolean upgraded) {
         Following following = plan.following();
         String source = requireNonNull(plan.source().cluster());
         // Some keys may be at an unfinished round's time already, and only a round that gets as far covers them all.
@@ -52,20 +57,26 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
         // From then on the two take turns, since either may be the damaged one.
         boolean fullsTurn = following.failures() > 1 && following.failures() % 2 == 0;
-        if (!changesSuffice || changesInDoubt || fullsTurn) {
-            Chain chain = archive.follower().newestChain(source, !mayOpen);
-            if (chain.asOf() >= least && chain.backups().getFirst().asOf() > plan.asOf()) {
-                requireWhole.accept(chain);
-                return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen));
+        Window held = new Window(plan.asOf(), following.round() == null ? plan.asOf() : least);
+        boolean pastLoss = changes != null && archive.follower().keepLostWrites(changes, held);
+        if (!changesSuffice || changesInDoubt || fullsTurn || pastLoss) {
+            Chain first = archive.follower().newestChain(source, !mayOpen);
+            // Otherwise an earlier full leads on by the same incrementals.
+            long fullsAfter = pastLoss ? 0 : plan.asOf();
+            if (first.asOf() >= least && first.backups().getFirst().asOf() > fullsAfter) {
+                requireWhole.accept(first);
+                int turn = following.failures() / 2 - (changesSuffice ? 1 : 0);
+                Chain chain = turn > 0 && upgraded ? archive.follower().inTurnWith(first, fullsAfter, turn) : first;
+                return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen && chain.asOf() >= first.asOf(), least));
             }
         }
-        if (changes == null || !changesSuffice) {
+        if (changes == null || !changesSuffice || pastLoss) {
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE,
                     "the collection's backups do not lead on to " + Timestamps.format(Math.max(least, newest)));
         }
         requireWhole.accept(changes);
-        return Optional.of(of(archive, Way.CHANGES, changes, mayOpen && changes.asOf() >= newest));
+        return Optional.of(of(archive, Way.CHANGES, changes, mayOpen && changes.asOf() >= newest, least));
     }
 
     private static Optional<String> doubtAboutOwner(Archive archive, String source) {
@@ -78,7 +89,9 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         }
     }
 
-    private static NextRound of(Archive archive, Way way, Chain chain, boolean last) {
-        return new NextRound(new Round(way, chain.ids(), chain.asOf(), last), archive.configurationOf(chain));
+    private static NextRound of(Archive archive, Way way, Chain chain, boolean last, long least) {
+        return new NextRound(
+                new Round(way, chain.ids(), chain.asOf(), last, chain.asOf() < least ? least : 0),
+                archive.configurationOf(chain));
     }
 }

@@ -141,6 +141,14 @@ public final class ReadTimes {
                 .reduce(provenance.foundedAt(), Math::max);
     }
 
+    /** When this cluster opened with all of another's keys, if that job is on record. Otherwise 0. */
+    public long recoveredAt() {
+        return store.all().stream()
+                .filter(provenance::beginsHistory)
+                .mapToLong(job -> job.restore().visibleAt().orElse(0))
+                .reduce(0, Math::max);
+    }
+
     /** The highest timestamp that a job reads at, or has read at. A restore may neither begin nor end below it. */
     long highestInUse() {
         return store.all().stream()

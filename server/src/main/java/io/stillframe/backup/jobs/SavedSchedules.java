@@ -15,6 +15,9 @@ public interface SavedSchedules {
     /** The oldest history that its next backups need, or 0. */
     long heldFrom(long schedule);
 
+    /** The time before which it keeps no restore point, or 0. */
+    long keptFrom(long schedule);
+
     /** Where and with which key it writes now. Null if there is no such schedule. */
     @Nullable
     Location locationOf(long schedule);

@@ -15,6 +15,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
+import io.stillframe.environment.Release;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
@@ -39,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * a frozen node sends late cannot put an older value over a newer one.
  *
  * <p>Nothing fails a standby, since that would erase it. After a gap or a damaged incremental it waits, says why, and
- * goes on from the next full backup by comparing every key. It takes up a
- * changed key from the path that its source uses. The designs that lost are in journal/standby.md.
+ * goes on from the next full backup by comparing every key. It also compares if its source has lost writes that it may hold.
+ * It takes up a changed key from the path that its source uses. The designs that lost are in journal/standby.md.
  */
 final class Standby {
     private static final Duration POLL_PAUSE = Duration.ofSeconds(1);
@@ -180,8 +181,9 @@ final class Standby {
         Loop loop = term.cluster().loop();
         OpenCollection collection = collections.computeIfAbsent(
                 job.id(), _ -> new OpenCollection(term.archives(), job.order().collection()));
+        boolean upgraded = term.cluster().hasReached(Release.V0_7_1);
         CompletableFuture<Optional<NextRound>> asked = collection.call(
-                archive -> NextRound.find(archive, job.restore(), job.order().acceptsIncomplete()));
+                archive -> NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), upgraded));
         unlessStalled(collection, asked).whenComplete((found, failure) -> {
             if (failure != null) {
                 // A reading that has only stalled leaves its manifests to the next one.

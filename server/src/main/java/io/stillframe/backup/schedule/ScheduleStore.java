@@ -84,6 +84,12 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
+    public long keptFrom(long id) {
+        Schedule schedule = find(id);
+        return schedule == null || schedule.keepNanos() == 0 ? 0 : term.time() - schedule.keepNanos();
+    }
+
+    @Override
     public @Nullable Location locationOf(long id) {
         Schedule schedule = find(id);
         return schedule == null ? null : schedule.location();

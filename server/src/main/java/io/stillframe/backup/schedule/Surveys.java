@@ -9,6 +9,7 @@ import io.stillframe.archive.ManifestScrub;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.JobsInRepair;
@@ -45,7 +46,7 @@ final class Surveys {
     private static final Duration GAP_NAMED_FOR = Duration.ofHours(25);
 
     /** Has no cover if the location must change first, or the schedule has no chain to keep. */
-    private record Findings(Location location, @Nullable Cover cover, ManifestScrub scrub) {}
+    private record Findings(Location location, @Nullable Cover cover, boolean needsFull, ManifestScrub scrub) {}
 
     private final Term term;
     private final Coordinator coordinator;
@@ -83,6 +84,7 @@ final class Surveys {
         String clusterId = term.cluster().clusterId();
         long oldest = coordinator.times().firstUsable(term.leader().gcThreshold());
         long saved = store.reachOf(schedule).saved();
+        long keptFrom = store.keptFrom(id);
         ManifestScrub last = scrubs.computeIfAbsent(id, _ -> new ManifestScrub(anyTimeOf(schedule), List.of()));
         LostWindows.Snapshot lost = new JobsInRepair(coordinator).windows().snapshotFor(schedule.location());
         if (!lost.windows().isEmpty() && term.cluster().hasReached(Release.V0_7_1) && checkedForLostWrites.add(id)) {
@@ -97,7 +99,9 @@ final class Surveys {
                     });
         }
         term.archives()
-                .call(schedule.location(), archive -> survey(archive, schedule, clusterId, oldest, lost, last))
+                .call(
+                        schedule.location(),
+                        archive -> survey(archive, schedule, clusterId, oldest, keptFrom, lost, last))
                 .thenAccept(findings -> adopt(schedule, saved, findings))
                 .exceptionallyCompose(failure -> {
                     // A refusal lasts, and the next run will report it.
@@ -118,9 +122,30 @@ final class Surveys {
                             + ": that history outlasted history.max-hold, or a disk was nearly full. It goes on from a full backup");
         }
         return Optional.ofNullable(gaps.get(schedule.id()))
-                .filter(gap -> term.time() - gap.to() < GAP_NAMED_FOR.toNanos() && wasScheduledAt(gap.from(), schedule))
+                .filter(gap -> wasScheduledAt(gap.from(), schedule))
+                .or(() -> gapAfterRecovery(schedule))
+                .filter(gap ->
+                        term.time() - gap.to() < GAP_NAMED_FOR.toNanos() && gap.to() > store.keptFrom(schedule.id()))
                 .map(gap -> schedule + " has a gap: no moment between " + Timestamps.toInstant(gap.from()) + " and "
                         + Timestamps.toInstant(gap.to()) + " can be restored");
+    }
+
+    /** For a schedule that came from the former cluster, the time before this one's backups begin. */
+    private Optional<Period> gapAfterRecovery(Schedule schedule) {
+        long opened = schedule.createdAt() == 0 && schedule.incremental() != null
+                ? coordinator.times().recoveredAt()
+                : 0;
+        if (opened == 0) {
+            return Optional.empty();
+        }
+        return coordinator.all().stream()
+                .filter(job -> job.kind().isBackup()
+                        && job.state() == JobState.COMPLETE
+                        && job.order().collection().isSameCollection(schedule.location()))
+                .map(job -> job.backup().oldest())
+                .min(Long::compare)
+                .filter(first -> first > opened)
+                .map(first -> new Period(opened, first, term.cluster().clusterId()));
     }
 
     /** Whether this schedule, or one that it replaces, had begun by then. Backups by hand may have gaps between them. */
@@ -160,6 +185,7 @@ final class Surveys {
             Schedule schedule,
             String clusterId,
             long oldestRetained,
+            long keptFrom,
             LostWindows.Snapshot lost,
             ManifestScrub last) {
         Location location = schedule.location();
@@ -171,25 +197,27 @@ final class Surveys {
                 && archive.list().stream()
                         .anyMatch(backup ->
                                 backup.clusterId().equals(clusterId) && backup.asOf() == schedule.lastSuccess())) {
-            return new Findings(location.withId(id), null, last);
+            return new Findings(location.withId(id), null, false, last);
         }
         DestinationCheck.requireCollection(archive, location);
         Optional<KeyChange> change = archive.ownership().keyChange().filter(KeyChange::atHand);
         if (change.isPresent()) {
-            return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null, last);
+            return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null, false, last);
         }
         // A new schedule follows the backups that are there.
         boolean isNew = schedule.lastSuccess() == 0;
         if (isNew && schedule.incremental() == null) {
-            return new Findings(location, null, last);
+            return new Findings(location, null, false, last);
         }
         archive.ownership().requireMayWrite(clusterId);
-        long firstStart = lost.firstStartIn(archive, clusterId, oldestRetained);
+        long firstStart = archive.coverage()
+                .firstWanted(clusterId, lost.firstStartIn(archive, clusterId, oldestRetained), keptFrom);
         Cover cover = archive.coverage().cover(clusterId, firstStart, schedule.heldFrom());
+        boolean needsFull = cover.restsOnDoubtfulFull() || archive.coverage().restsOnDamage(clusterId, cover.newest());
         // A share that went away meanwhile would look like a collection without backups.
         DestinationCheck.requireCollection(archive, location);
         return new Findings(
-                location, isNew && !cover.followable() ? null : cover, scrubAfter(last, archive, clusterId));
+                location, isNew && !cover.followable() ? null : cover, needsFull, scrubAfter(last, archive, clusterId));
     }
 
     private void adopt(Schedule asked, long savedBefore, Findings findings) {
@@ -206,13 +234,13 @@ final class Surveys {
         } else if (!findings.location().equals(schedule.location())) {
             store.move(schedule, findings.location());
         } else if (findings.cover() != null) {
-            adopt(schedule, findings.cover());
+            adopt(schedule, findings.cover(), findings.needsFull());
             continuous.noteRestorable(
                     schedule.id(), savedBefore, findings.cover().newest());
         }
     }
 
-    private void adopt(Schedule schedule, Cover cover) {
+    private void adopt(Schedule schedule, Cover cover, boolean needsFull) {
         Schedule next = schedule.lastSuccess() == 0 ? schedule.withSuccess(cover.newest()) : schedule;
         if (schedule.incremental() != null) {
             gaps.compute(schedule.id(), (_, _) -> cover.lastGap());
@@ -221,9 +249,10 @@ final class Surveys {
                 next = next.withCoveredTo(cover.unsavedAfter(), term.time());
             }
         }
-        // Once a term, so that a full that fails is not tried again and again.
-        if (cover.restsOnDoubtfulFull()
-                && coordinator.unfinishedOf(schedule.id()).stream().noneMatch(job -> job.kind() == JobKind.FULL)
+        // Once a term for each need, so that a full that fails is not tried again and again.
+        if (!needsFull) {
+            askedForFull.remove(schedule.id());
+        } else if (coordinator.unfinishedOf(schedule.id()).stream().noneMatch(job -> job.kind() == JobKind.FULL)
                 && askedForFull.add(schedule.id())) {
             next = next.with(JobKind.FULL, next.full().dueAt(term.time()));
         }

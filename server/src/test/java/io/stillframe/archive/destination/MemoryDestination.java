@@ -4,6 +4,8 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -28,6 +30,7 @@ public final class MemoryDestination implements Destination {
     }
 
     private final NavigableMap<String, byte[]> files;
+    private final Set<String> locked = ConcurrentHashMap.newKeySet();
     private volatile Fault before = Fault.NONE;
     private volatile Fault after = Fault.NONE;
 
@@ -63,6 +66,16 @@ public final class MemoryDestination implements Destination {
     /** The same files, as another process reaches them. */
     public MemoryDestination withoutFaults() {
         return new MemoryDestination(files);
+    }
+
+    /** Puts the file under a legal hold. */
+    public void lock(String name) {
+        locked.add(name);
+    }
+
+    @Override
+    public @Nullable String whyLocked(String name) {
+        return locked.contains(name) ? "it is under a legal hold" : null;
     }
 
     /** The files themselves, to look at or to damage. */

@@ -1,0 +1,18 @@
+# A schedule built on a full that was noted as damaged
+
+**Found by** reading, and then shown by a test.
+
+**How it showed.** `backup verify` had found the only full damaged. Incrementals completed until the next full was due, and none could be restored.
+
+**Cause.** A schedule looked at manifests, and not at the notes about data.
+
+**Fix.** If every chain to the newest moment has a noted backup, a full falls due at once. The schedule sees that after its next job.
+
+**An option that lost.** Treating a note like a damaged manifest. Incrementals and rounds would stop for the hours of that full, although one bad file
+spares nearly all keys and may be put back.
+
+**A mixed cluster.** The metadata leader decides.
+
+**Test.** `RestorePointsTest.aScheduleTakesAFullWheneverItsChainIsFoundDamaged`.
+
+**Cost.** One listing after each job, and a needless full if the file was put back but not verified.

@@ -1,0 +1,50 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.MergeId;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backups that are noted for writes which a repair has lost.
+ *
+ * @param sound those from before the loss. The cluster had their states, but no later one that builds on them
+ * @param merged the fulls that version 0.7.0 merged for such later states
+ */
+record LostWrites(Set<String> sound, Set<String> merged) {
+    /** Whether the chain gives a state that the cluster never had. */
+    boolean spoil(List<String> chain) {
+        return !Collections.disjoint(merged, chain)
+                || (!sound.contains(chain.getLast()) && !Collections.disjoint(sound, chain));
+    }
+
+    Set<String> all() {
+        Set<String> all = new HashSet<>(sound);
+        all.addAll(merged);
+        return all;
+    }
+
+    /** As {@link RestorableTimes#chainAround}, but like a merge it goes round lost writes if it can. */
+    @Nullable
+    Route chainAround(BackupSummary full, RestorableTimes among) {
+        Route shortest = among.chainAround(full);
+        Route other =
+                shortest != null && spoil(shortest.ids()) ? among.without(all()).chainAround(full) : null;
+        return other != null ? other : shortest;
+    }
+
+    /** The merged fulls that only lost writes lead to. */
+    Set<String> mergedAmong(RestorableTimes timeline) {
+        LostWrites known = new LostWrites(sound, new HashSet<>(merged));
+        for (BackupSummary backup : timeline.all()) {
+            Route inputs = MergeId.isMerged(backup.id()) ? known.chainAround(backup, timeline) : null;
+            if (inputs != null && known.spoil(inputs.ids())) {
+                known.merged.add(backup.id());
+            }
+        }
+        return known.merged;
+    }
+}
