@@ -103,7 +103,8 @@ class Recoveries:
         if held["fingerprint"] != saved["fingerprint"]:
             raise Failed(f"after {how} at {as_of} the second cluster holds {held}, but the backups hold {saved}")
         self._try_to_intrude()
-        declared = self._insist("declare-successor")  # No client has this cluster's addresses.
+        # No client has this cluster's addresses, and the one that was declared before it has been wiped.
+        declared = self._insist("declare-successor", "--take-over")
         if int(declared["as_of"]) != as_of:
             raise Failed(f"after {how} at {as_of} the second cluster would tell clients {declared}")
 

@@ -46,5 +46,17 @@ Only the client changes, so it works with nodes of 0.7.0. The test is `DisasterT
 **No fix is possible** where two clusters restore from copies of a collection, and each client reaches only one. Each side then sees exactly a right recovery.
 The same holds for groups of empty nodes that never hear of each other: to each, `init` is that of a whole deployment.
 
-**Open.** Two clusters that restore from one collection could claim the succession there. That would also stop a second declaration after some clients have moved.
-We had no time to try it. It would need the right to write to the collection.
+**Second fix.** `declare-successor` claims the succession in the collection that was restored, and is refused if another cluster has the claim. `--undo` gives it back, and
+`--take-over` takes it from a cluster that is gone. Claims are numbered files that are created only if absent. They lie in `holds/`, where a standby may already write.
+The test is `DisasterTest.aCollectionHasOneSuccessorAtATime`. A cluster with a node of 0.7.0 neither makes nor reads a claim.
+
+| Option | Why it lost |
+|---|---|
+| The collection's owner as the claim | A standby may not write the log, and a declaration by mistake would stop production's backups |
+| Refusing when the claim cannot be made | The disaster may have taken the collection, and the runbook promotes without it. A cluster that cannot reach it cannot tell that from a rival's claim |
+| Taking the same addresses as proof that the earlier successor is gone | Two sites may use the same names |
+
+**Cost.** A recovery that is done over needs `--take-over`. The fault test declares one new cluster after another, so it now gives that. A store that hangs delays the command by 5 s.
+
+**Open.** Without a claim the operator's word stands: if the collection is out of reach or may not be written, or the restore's row has expired after 14 days.
+`DisasterTest.soHasOneThatTheSecondCannotReach` is expected to fail.

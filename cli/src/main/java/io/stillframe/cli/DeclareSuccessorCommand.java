@@ -13,9 +13,12 @@ final class DeclareSuccessorCommand extends ClusterAction {
     @Option(names = "--undo", description = "Take that back. Clients that have moved stay until they are restarted.")
     boolean undo;
 
+    @Option(names = "--take-over", description = "Do it although another cluster has been declared, which is gone.")
+    boolean takeOver;
+
     @Override
     void run() {
-        Origin origin = cluster().call(new RecoveryCalls.DeclareSuccessor(undo));
+        Origin origin = cluster().call(new RecoveryCalls.DeclareSuccessor(undo, takeOver));
         answer(
                 origin,
                 () -> "Cluster %s is %s successor of cluster %s, whose keys it holds as of %s."

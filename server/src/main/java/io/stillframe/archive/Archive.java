@@ -24,6 +24,7 @@ import io.stillframe.archive.format.PieceLists;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.SectionsAhead;
+import io.stillframe.archive.format.SuccessorClaims;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.protocol.Key;
@@ -102,6 +103,10 @@ public final class Archive implements AutoCloseable {
 
     public Ownership ownership() {
         return ownership;
+    }
+
+    public SuccessorClaims successorClaims(String formerCluster) {
+        return new SuccessorClaims(destination, formerCluster);
     }
 
     public Lineage lineage() {

@@ -5,6 +5,7 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
@@ -210,6 +211,41 @@ class DisasterTest extends ClusterFixture {
     }
 
     @Test
+    void aCollectionHasOneSuccessorAtATime() {
+        TestCluster first = restoredSpare("first");
+        TestCluster second = restoredSpare("second");
+        String declared = declareSuccessor(first).clusterId();
+
+        assertThatThrownBy(() -> declareSuccessor(second)).hasMessageContainingAll(declared, "--take-over");
+        assertThat(second.call(new FindOrigin()).origin()).isNull();
+
+        second.call(new RecoveryCalls.DeclareSuccessor(true));
+        assertThatThrownBy(() -> declareSuccessor(second)).hasMessageContaining(declared);
+        first.call(new RecoveryCalls.DeclareSuccessor(true));
+        declareSuccessor(second);
+        assertThatThrownBy(() -> declareSuccessor(first)).hasMessageContaining("--take-over");
+
+        first.call(new RecoveryCalls.DeclareSuccessor(false, true));
+        assertThatThrownBy(() -> declareSuccessor(second)).hasMessageContaining(declared);
+    }
+
+    @Test
+    void soHasOneThatTheSecondCannotReach() {
+        List<TestCluster> spares = List.of(restoredSpare("first"), restoredSpare("second"));
+        declareSuccessor(spares.getFirst());
+        beginOutage();
+
+        KnownIssue.expectedToFail(
+                "raise a throwable", () -> assertThatThrownBy(() -> declareSuccessor(spares.getLast())));
+    }
+
+    private TestCluster restoredSpare(String name) {
+        TestCluster spare = anotherCluster(name, 1);
+        spare.completed(spare.startRestore(NEWEST, ""));
+        return spare;
+    }
+
+    @Test
     void aClientThatReachesTwoSuccessorsFollowsNeitherUntilOneIsUndone() {
         List<TestCluster> spares = List.of(anotherCluster("spare", 1), anotherCluster("rival", 1));
         AsyncClient client = cluster.newClient(_ -> ClientOptions.of(spares.stream()
@@ -220,7 +256,7 @@ class DisasterTest extends ClusterFixture {
         cluster.nodes.forEach(node -> node.process().kill());
         spares.forEach(spare -> spare.completed(spare.startRestore(NEWEST, "")));
         declareSuccessor(spares.getFirst());
-        Origin kept = declareSuccessor(spares.getLast());
+        Origin kept = spares.getLast().call(new RecoveryCalls.DeclareSuccessor(false, true));
 
         assertThatThrownBy(() -> cluster.await(() -> client.get(key(0)))).hasMessageContaining("both declared");
         assertThat(followed).isEmpty();

@@ -57,15 +57,17 @@ public final class DirectoryDestination implements Destination {
     public void put(String name, List<byte[]> parts) {
         createFolderOf(name);
         Draft draft = new Draft(root.resolve(name));
-        putThrough(draft, name, parts, UploadLimits.patient(0), () -> {
-            if (name.startsWith(Layout.HOLDS + "/")) {
-                shareWithOwner(parent(draft.path));
-                shareWithOwner(draft.path);
-                if (IS_ROOT) {
-                    giveToOwnerOfData(parent(draft.path));
-                }
+        putThrough(draft, name, parts, UploadLimits.patient(0), () -> shareIfHold(name, draft));
+    }
+
+    private void shareIfHold(String name, Draft draft) {
+        if (name.startsWith(Layout.HOLDS + "/")) {
+            shareWithOwner(parent(draft.path));
+            shareWithOwner(draft.path);
+            if (IS_ROOT) {
+                giveToOwnerOfData(parent(draft.path));
             }
-        });
+        }
     }
 
     @Override
@@ -94,6 +96,7 @@ public final class DirectoryDestination implements Destination {
             if (IS_ROOT || !name.startsWith(Layout.DATA + "/")) {
                 giveToOwnerOfData(draft.path);
             }
+            shareIfHold(name, draft);
             // Again, now that the draft is on one file system or the other. The link fails unless it is on this one.
             requireFolder(requiredFolder);
             boolean created = link(target, draft.path);

@@ -1,5 +1,6 @@
 package io.stillframe.backup.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
@@ -15,8 +16,14 @@ public final class RecoveryCalls {
             String uri, @Nullable String keyFile, @Nullable String cluster, long asOf)
             implements Call<Admin.Unsettled> {}
 
-    /** Says that this cluster takes the place of the one that it was restored from, and is no drill. */
-    public record DeclareSuccessor(boolean undo) implements Directive<Origin> {
+    /** Says that this cluster takes the place of the one that it was restored from, and is no drill. With {@code takeOver}, also if another has been declared. */
+    public record DeclareSuccessor(
+            boolean undo,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takeOver) implements Directive<Origin> {
+        public DeclareSuccessor(boolean undo) {
+            this(undo, false);
+        }
+
         @Override
         public String subject() {
             return "succession";

@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.Predicate.not;
 
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RestoreMode;
@@ -12,11 +13,16 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whether this cluster is another's successor: which cluster it was restored from, and whether it still waits for that.
@@ -29,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Provenance {
     static final String KEY = "origin";
     static final String OPENED = "opened.1";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Provenance.class);
+    private static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(5);
 
     /** A repair has found that the gate was lifted by this time, though the metadata group had missed that. */
     record Opened(long by) {}
@@ -60,7 +69,7 @@ final class Provenance {
 
     void serve() {
         term.leader().handle(FindOrigin.class, _ -> completedFuture(findOrigin()));
-        term.leader().handle(RecoveryCalls.DeclareSuccessor.class, call -> completedFuture(declare(!call.undo())));
+        term.leader().handle(RecoveryCalls.DeclareSuccessor.class, this::declare);
         term.leader().addWarnings(this::warnings);
     }
 
@@ -197,18 +206,54 @@ final class Provenance {
     }
 
     /** A word given in advance would still stand when the standby is promoted for a drill. */
-    private Origin declare(boolean successor) {
+    private CompletableFuture<Origin> declare(RecoveryCalls.DeclareSuccessor call) {
         Row row = table.get(KEY);
         if (row == null) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "no restore of all keys is complete on this cluster, so it is the successor of none. Check --addr, wait for the restore, or promote the standby");
         }
-        term.leader()
-                .changes()
-                .put(table, KEY, new Row(row.restoredFrom(), row.asOf(), row.job(), row.liftedGate(), successor))
-                .commit();
-        return originOf(row);
+        return claim(row, call).thenApply(rival -> {
+            if (rival.isPresent() && !call.undo()) {
+                throw new StillframeException(
+                        ErrorCode.ERR,
+                        "cluster " + rival.get()
+                                + " has been declared the successor already. Run `stillframe declare-successor --undo` there or, if it is gone, add --take-over");
+            }
+            if (!row.equals(table.get(KEY))) {
+                throw new StillframeException(ErrorCode.ERR, "another restore has ended meanwhile. Repeat the command");
+            }
+            term.leader()
+                    .changes()
+                    .put(table, KEY, new Row(row.restoredFrom(), row.asOf(), row.job(), row.liftedGate(), !call.undo()))
+                    .commit();
+            return originOf(row);
+        });
+    }
+
+    /**
+     * Tells the collection that was restored, and gives any other cluster that has the claim there. The disaster may have
+     * taken the collection too, so without it the operator's word stands.
+     */
+    private CompletableFuture<Optional<String>> claim(Row row, RecoveryCalls.DeclareSuccessor call) {
+        Job restore = store.find(row.job());
+        if (restore == null || !term.cluster().hasReached(Release.V0_7_1)) {
+            return completedFuture(Optional.empty());
+        }
+        String own = term.cluster().clusterId();
+        CompletableFuture<Optional<String>> claimed = term.archives()
+                .call(
+                        restore.order().collection().withKeyFile(null),
+                        archive -> archive.successorClaims(row.restoredFrom())
+                                .change(present -> call.undo()
+                                        ? present.filter(not(own::equals))
+                                        : present.filter(_ -> !call.takeOver()).or(() -> Optional.of(own))));
+        return Futures.withTimeout(term.cluster().loop(), claimed, CLAIM_TIMEOUT, "the claim")
+                .thenApply(successor -> successor.filter(not(own::equals)))
+                .exceptionally(failure -> {
+                    LOG.warn("The collection could not be told about the succession: {}", Futures.messageOf(failure));
+                    return Optional.empty();
+                });
     }
 
     private Origin originOf(Row row) {
