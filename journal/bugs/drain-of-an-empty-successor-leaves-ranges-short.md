@@ -11,6 +11,6 @@ good.
 
 **Tests.** `FitnessTest.theOnlyNodeThatCanReplaceALostOneIsNotDrainedWhileItStillHoldsNothing`.
 
-**Left.** By reading: a dead node that is still active counts among those, so beside one the drain is accepted. `node drain --undo` mends it.
+A dead node that is still active [no longer counts](drain-counts-dead-nodes.md) among those.
 
 **Cost.** None: 0.5.0 refused it too.

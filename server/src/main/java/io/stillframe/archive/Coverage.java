@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -55,16 +56,20 @@ public final class Coverage {
         return parents(clusterId, oldestRetained, heldFrom).cover(clusterId, oldestRetained);
     }
 
-    /** Whether the time has a chain, but none without a backup that is noted as unusable. */
-    public boolean restsOnDamage(String clusterId, long asOf) {
-        Set<String> noted = archive.notes().unusable();
-        if (noted.isEmpty()) {
-            return false;
-        }
-        RestorableTimes all =
-                inventory.view(archive.chainsFrom(clusterId, asOf).past(noted)).dependable();
-        return all.coversPartOf(clusterId, keys.encrypts(), asOf, asOf)
-                && !all.without(noted).coversPartOf(clusterId, keys.encrypts(), asOf, asOf);
+    /** The newest moment, up to this covered one, that needs no backup which is noted for damage or lost writes; or 0. */
+    public long newestSound(String clusterId, long covered) {
+        Set<String> noted = new HashSet<>(archive.notes().unusable());
+        noted.addAll(archive.notes().lostWrites().all());
+        return noted.isEmpty()
+                ? covered
+                : inventory
+                        .view(archive.chainsFrom(clusterId, covered).past(noted))
+                        .dependable()
+                        .without(noted)
+                        .line(clusterId, keys.encrypts())
+                        .covered()
+                        .lastBy(covered)
+                        .orElse(0);
     }
 
     /**

@@ -54,13 +54,14 @@ record DamageNotes(Destination destination, Inventory inventory) {
         }
     }
 
-    /** Notes these backups, and the fulls that were merged beyond them. Says whether it could. */
+    /** Notes these backups, and the fulls that were merged from them. Says whether it could. */
     boolean noteLostWrites(Set<String> ids) {
         if (update(OF_LOST_WRITES, ids, _ -> false).isPresent()) {
             return false;
         }
-        Set<String> merged = lostWrites().mergedAmong(inventory.view(Scope.ALL).possiblySound());
-        return update(OF_MERGED_LOST_WRITES, merged, _ -> false).isEmpty();
+        LostWrites lost = lostWrites().withMergesAmong(inventory.view(Scope.ALL).possiblySound());
+        return update(OF_LOST_WRITES, lost.sound(), _ -> false).isEmpty()
+                && update(OF_MERGED_LOST_WRITES, lost.merged(), _ -> false).isEmpty();
     }
 
     /** A full that is merged from a backup with lost writes has them too. */

@@ -66,7 +66,9 @@ public final class Follower {
     public Chain newestChain(String clusterId, boolean quick) {
         Chooser.Chosen shortest =
                 chooser(quick).at(archive.chainsFrom(clusterId, Long.MAX_VALUE), null, clusterId, quick);
-        return archive.notes().avoidLostWrites(shortest, chooser(quick)).chain();
+        DamageNotes notes = archive.notes();
+        return notes.avoidLostWrites(notes.avoid(shortest, chooser(quick)), chooser(quick))
+                .chain();
     }
 
     /**

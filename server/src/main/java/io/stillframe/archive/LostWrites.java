@@ -36,15 +36,15 @@ record LostWrites(Set<String> sound, Set<String> merged) {
         return other != null ? other : shortest;
     }
 
-    /** The merged fulls that only lost writes lead to. */
-    Set<String> mergedAmong(RestorableTimes timeline) {
-        LostWrites known = new LostWrites(sound, new HashSet<>(merged));
+    /** The same with the merged fulls that only lost writes lead to. */
+    LostWrites withMergesAmong(RestorableTimes timeline) {
+        LostWrites known = new LostWrites(new HashSet<>(sound), new HashSet<>(merged));
         for (BackupSummary backup : timeline.all()) {
             Route inputs = MergeId.isMerged(backup.id()) ? known.chainAround(backup, timeline) : null;
-            if (inputs != null && known.spoil(inputs.ids())) {
-                known.merged.add(backup.id());
+            if (inputs != null && !Collections.disjoint(known.all(), inputs.ids())) {
+                (known.spoil(inputs.ids()) ? known.merged : known.sound).add(backup.id());
             }
         }
-        return known.merged;
+        return known;
     }
 }

@@ -609,6 +609,25 @@ class RepairTest {
     }
 
     @Test
+    void aFullThatIsMergedForAMomentOfTheOutageHasNoLostWrites() {
+        form(7);
+        schedule();
+        awaitRound();
+        destroy(5, 6, 7);
+        long inWindow = spanOfFirstKey(repair(usual())).exactThrough() + 1;
+        awaitRound();
+        History.merge(archive, inWindow, simulator.random());
+
+        TestNode coordinator = cluster.coordinator();
+        coordinator.cutPower();
+        coordinator.start();
+        pass(30);
+
+        assertThat(archive.state(null, null, false).chain().backups().getFirst().asOf())
+                .isEqualTo(inWindow);
+    }
+
+    @Test
     void aStandbyKeepsNoLostWriteOfABackupThatWasDeletedAfterTheRepair() {
         repairBehindABackup();
         TestCluster standby = new TestCluster(simulator, "b", 3, destination);

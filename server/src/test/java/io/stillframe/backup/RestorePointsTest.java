@@ -10,8 +10,10 @@ import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.sim.SimDisk;
@@ -150,6 +152,24 @@ class RestorePointsTest extends ClusterFixture {
             assertThat(fulls()).hasSize(count);
             assertThat(History.restore(archive, null)).hasSize(10);
         }
+    }
+
+    @Test
+    void untilThatFullEndsTheLagIsTrueAndStatusWarns() {
+        cluster.load(200, 2000);
+        cluster.call(new CreateSchedule(1, URI, null, NEVER, null, 0, false, true, Pace.USUAL, false));
+        pass(30);
+        cluster.set("export.rate", "1KiB");
+        History.flipABitOf(destination, fulls().getLast().id());
+        archive.verify(null, Runnable::run);
+
+        cluster.until(Admin.GetStatus::new, shown -> shown.warnings().toString().contains("need a new full"));
+
+        assertThat(cluster.status().backupLagSeconds()).isGreaterThan(30);
+        cluster.set("export.rate", "unlimited");
+        pass(20);
+        assertThat(cluster.status().backupLagSeconds()).isLessThan(10);
+        assertThat(cluster.status().warnings()).isEmpty();
     }
 
     @Test

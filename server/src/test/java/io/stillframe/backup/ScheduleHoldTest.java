@@ -352,6 +352,8 @@ class ScheduleHoldTest extends ClusterFixture {
 
     @Test
     void roundsOverADamagedManifestStopCountingAndAFullFollows() {
+        // So that the new full is still running after 20 s, however soon it starts.
+        cluster.load(200, 400);
         begin(true);
         String full = archive.list().getFirst().id();
         cluster.set("export.rate", "1KiB");

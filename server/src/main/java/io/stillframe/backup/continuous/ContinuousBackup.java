@@ -62,7 +62,7 @@ public final class ContinuousBackup implements AutoCloseable {
         /** Whether one of the schedule's incrementals is at work, and no full has completed since this time. */
         boolean awaitsIncremental(long gapAt);
 
-        /** Rounds have begun to fail, or fail in a new way. The collection's key may have changed. */
+        /** Rounds have begun to fail, fail in a new way, or build on damage. The collection's key may have changed. */
         void onTrouble();
     }
 
@@ -258,6 +258,19 @@ public final class ContinuousBackup implements AutoCloseable {
                             deletingTrouble, deleted.isCompletedExceptionally() ? deleted.exceptionNow() : failure);
                     if (failure == null && !covered) {
                         host.onGap();
+                    } else if (failure == null && !closed) {
+                        lookForDamage(folded);
+                    }
+                });
+    }
+
+    private void lookForDamage(long folded) {
+        String clusterId = term.cluster().clusterId();
+        collection
+                .call(archive -> archive.coverage().newestSound(clusterId, folded))
+                .thenAccept(sound -> {
+                    if (sound < folded) {
+                        host.onTrouble();
                     }
                 });
     }

@@ -3,6 +3,7 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Moments;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.work.Location;
@@ -80,7 +81,7 @@ public final class LostWindows {
                     .reduce(Math.max(oldest, chainsFrom), Math::max);
         }
 
-        /** The backups inside a period from which another leads on beyond it, as a new schedule of version 0.7.0 did. */
+        /** The backups inside a period from which another leads on beyond it, as a new schedule of version 0.7.0 did. A full may also have been merged later, from a chain that crosses the whole period. */
         public Set<String> wronglyFollowedIn(Archive archive, String clusterId) {
             OptionalLong since = windows.stream().mapToLong(Window::first).min();
             if (since.isEmpty()) {
@@ -95,6 +96,7 @@ public final class LostWindows {
             return own.stream()
                     .filter(backup -> contains(backup.asOf()))
                     .filter(backup -> onward.stream()
+                            .filter(next -> !MergeId.isMerged(backup.id()) || contains(next.from()))
                             .anyMatch(next -> next.from() <= backup.asOf() && backup.asOf() < next.asOf()))
                     .map(BackupSummary::id)
                     .collect(Collectors.toSet());

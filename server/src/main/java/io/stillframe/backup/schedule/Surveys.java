@@ -46,7 +46,7 @@ final class Surveys {
     private static final Duration GAP_NAMED_FOR = Duration.ofHours(25);
 
     /** Has no cover if the location must change first, or the schedule has no chain to keep. */
-    private record Findings(Location location, @Nullable Cover cover, boolean needsFull, ManifestScrub scrub) {}
+    private record Findings(Location location, @Nullable Cover cover, long newestSound, ManifestScrub scrub) {}
 
     private final Term term;
     private final Coordinator coordinator;
@@ -57,6 +57,7 @@ final class Surveys {
     private final Set<Long> withLoss = new HashSet<>();
     private final Set<Long> checkedForLostWrites = new HashSet<>();
     private final Set<Long> askedForFull = new HashSet<>();
+    private final Map<Long, Boolean> onDamage = new HashMap<>();
     private final Map<Long, Period> gaps = new HashMap<>();
     private final Map<Long, ManifestScrub> scrubs = new HashMap<>();
 
@@ -158,10 +159,13 @@ final class Surveys {
                                 && job.order().collection().isSameCollection(schedule.location()));
     }
 
-    /** What is wrong with the newest manifest that is known to be bad. */
+    /** What is wrong with the newest manifest that is known to be bad, or else with the newest chain. */
     Optional<String> damage(Schedule schedule) {
         return Optional.ofNullable(scrubs.get(schedule.id()))
-                .flatMap(scrub -> scrub.damage().stream().findFirst());
+                .flatMap(scrub -> scrub.damage().stream().findFirst())
+                .or(() -> Optional.of(
+                                "its newest backups build on a damaged one, and need a new full. See `backup list`")
+                        .filter(_ -> onDamage.getOrDefault(schedule.id(), false)));
     }
 
     /** Where a term's scrub begins, so that short terms do not all check the same manifests. */
@@ -197,27 +201,30 @@ final class Surveys {
                 && archive.list().stream()
                         .anyMatch(backup ->
                                 backup.clusterId().equals(clusterId) && backup.asOf() == schedule.lastSuccess())) {
-            return new Findings(location.withId(id), null, false, last);
+            return new Findings(location.withId(id), null, 0, last);
         }
         DestinationCheck.requireCollection(archive, location);
         Optional<KeyChange> change = archive.ownership().keyChange().filter(KeyChange::atHand);
         if (change.isPresent()) {
-            return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null, false, last);
+            return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null, 0, last);
         }
         // A new schedule follows the backups that are there.
         boolean isNew = schedule.lastSuccess() == 0;
         if (isNew && schedule.incremental() == null) {
-            return new Findings(location, null, false, last);
+            return new Findings(location, null, 0, last);
         }
         archive.ownership().requireMayWrite(clusterId);
         long firstStart = archive.coverage()
                 .firstWanted(clusterId, lost.firstStartIn(archive, clusterId, oldestRetained), keptFrom);
         Cover cover = archive.coverage().cover(clusterId, firstStart, schedule.heldFrom());
-        boolean needsFull = cover.restsOnDoubtfulFull() || archive.coverage().restsOnDamage(clusterId, cover.newest());
+        long newestSound = archive.coverage().newestSound(clusterId, cover.newest());
         // A share that went away meanwhile would look like a collection without backups.
         DestinationCheck.requireCollection(archive, location);
         return new Findings(
-                location, isNew && !cover.followable() ? null : cover, needsFull, scrubAfter(last, archive, clusterId));
+                location,
+                isNew && !cover.followable() ? null : cover,
+                newestSound,
+                scrubAfter(last, archive, clusterId));
     }
 
     private void adopt(Schedule asked, long savedBefore, Findings findings) {
@@ -234,13 +241,16 @@ final class Surveys {
         } else if (!findings.location().equals(schedule.location())) {
             store.move(schedule, findings.location());
         } else if (findings.cover() != null) {
-            adopt(schedule, findings.cover(), findings.needsFull());
-            continuous.noteRestorable(
-                    schedule.id(), savedBefore, findings.cover().newest());
+            adopt(
+                    schedule,
+                    findings.cover(),
+                    findings.newestSound() < findings.cover().newest());
+            continuous.noteRestorable(schedule.id(), savedBefore, findings.newestSound());
         }
     }
 
-    private void adopt(Schedule schedule, Cover cover, boolean needsFull) {
+    private void adopt(Schedule schedule, Cover cover, boolean restsOnDamage) {
+        onDamage.put(schedule.id(), restsOnDamage);
         Schedule next = schedule.lastSuccess() == 0 ? schedule.withSuccess(cover.newest()) : schedule;
         if (schedule.incremental() != null) {
             gaps.compute(schedule.id(), (_, _) -> cover.lastGap());
@@ -250,7 +260,7 @@ final class Surveys {
             }
         }
         // Once a term for each need, so that a full that fails is not tried again and again.
-        if (!needsFull) {
+        if (!restsOnDamage && !cover.restsOnDoubtfulFull()) {
             askedForFull.remove(schedule.id());
         } else if (coordinator.unfinishedOf(schedule.id()).stream().noneMatch(job -> job.kind() == JobKind.FULL)
                 && askedForFull.add(schedule.id())) {
