@@ -77,9 +77,10 @@ final class RocksTuning implements AutoCloseable {
     }
 
     ColumnFamilyOptions table(Table table) {
-        // The Java API has no setter for this, and only its combined Options class can take a collector.
+        // The Java API has no setter for these, and only its combined Options class can take a collector.
         Properties unexposed = new Properties();
         unexposed.setProperty("bottommost_file_compaction_delay", Long.toString(BOTTOM_REWRITE_DELAY.toSeconds()));
+        unexposed.setProperty("memtable_protection_bytes_per_key", "4");
         Options withCollector = own(
                 new Options(own(new DBOptions()), own(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(unexposed))));
         withCollector.setTablePropertiesCollectorFactory(

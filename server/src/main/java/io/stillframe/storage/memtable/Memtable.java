@@ -2,7 +2,6 @@ package io.stillframe.storage.memtable;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
-import io.stillframe.storage.row.Fields;
 import io.stillframe.storage.row.Row;
 import java.util.Arrays;
 import java.util.List;
@@ -12,12 +11,11 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * MemtableView versions in the order of their arrival, with a hash index. A write costs one copy and one probe; sorting is
  * left until somebody needs it. One thread adds, and any thread reads the part that a {@link MemtableView} shows it.
  *
- * <p>Each row is preceded by the address of its key's previous row. No row has the address 0.
+ * <p>Each row is preceded by its {@link Seals}, with the address of its key's previous row. No row has the address 0.
  */
 public final class Memtable {
     public static final int NONE = 0;
 
-    private static final int LINK_BYTES = Integer.BYTES;
     private static final int SLOTS_MIN = 16;
 
     private final Arena arena = new Arena();
@@ -42,9 +40,9 @@ public final class Memtable {
         long hash = Row.hash(key);
         int slot = slotOf(slots, key, hash);
         int previous = (int) slots.getPlain(slot);
-        int address = arena.allocate(LINK_BYTES + Row.bytesOf(version)) + LINK_BYTES;
-        Fields.putInt(arena.data(address), Arena.offset(address) - LINK_BYTES, previous);
+        int address = arena.allocate(Seals.BYTES + Row.bytesOf(version)) + Seals.BYTES;
         Row.write(arena.data(address), Arena.offset(address), version);
+        Seals.put(arena.data(address), Arena.offset(address), previous);
         if (rows == addresses.length) {
             addresses = Arrays.copyOf(addresses, 2 * rows);
         }
@@ -62,7 +60,10 @@ public final class Memtable {
         // Another key may have taken the slot since it was seen to be free. All its rows are too new to be returned.
         while (address != NONE
                 && (address > lastAddress || Row.timestamp(arena.data(address), Arena.offset(address)) > asOf)) {
-            address = Fields.getInt(arena.data(address), Arena.offset(address) - LINK_BYTES);
+            address = Seals.previous(arena.data(address), Arena.offset(address));
+        }
+        if (address != NONE) {
+            Seals.check(arena, address);
         }
         return address;
     }
@@ -105,12 +106,20 @@ public final class Memtable {
         for (int slot = home(index, hash); ; slot = (slot + 1) & (index.length() - 1)) {
             long entry = index.getAcquire(slot);
             int address = (int) entry;
-            if (address == NONE
-                    || ((entry ^ hash) >>> Integer.SIZE == 0
-                            && Row.hasKey(arena.data(address), Arena.offset(address), key))) {
+            if (address == NONE || ((entry ^ hash) >>> Integer.SIZE == 0 && hasKey(address, key))) {
                 return slot;
             }
         }
+    }
+
+    /** A row whose key has changed would pass for another key's, and an older version would be served. */
+    private boolean hasKey(int address, Key key) {
+        Seals.checkHeader(arena.data(address), Arena.offset(address));
+        boolean has = Row.hasKey(arena.data(address), Arena.offset(address), key);
+        if (!has) {
+            Seals.check(arena, address);
+        }
+        return has;
     }
 
     private void grow() {

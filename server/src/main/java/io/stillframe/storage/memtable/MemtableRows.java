@@ -78,6 +78,7 @@ final class MemtableRows extends RowSource {
     private void settle() {
         for (; index < addresses.length; index++) {
             int address = addresses[index];
+            Seals.check(arena, address);
             land(arena.data(address), Arena.offset(address));
             if (Row.isAfter(data(), at(), end)) {
                 break;

@@ -29,6 +29,10 @@ final class RowSorter {
     }
 
     static int[] sort(Arena arena, int[] addresses) {
+        // A row whose key has changed would be sorted out of its readers' sight.
+        for (int address : addresses) {
+            Seals.check(arena, address);
+        }
         RowSorter sorter = new RowSorter(arena, addresses);
         if (addresses.length > 1) {
             sorter.sort(0, addresses.length, 0);

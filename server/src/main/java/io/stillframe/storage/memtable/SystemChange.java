@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class SystemChange {
     private final Change.ToSystem change;
     private final @Nullable SystemChange previous;
+    private final int checksum;
 
     /** The net effect of a series of changes: spans to clear, and after that rows to set or, if null, to delete. */
     public record Effect(List<Span> cleared, NavigableMap<Key, byte @Nullable []> rows) {
@@ -27,6 +28,13 @@ public final class SystemChange {
     public SystemChange(Change.ToSystem change, @Nullable SystemChange previous) {
         this.change = change;
         this.previous = previous;
+        this.checksum = checksumOf(change);
+    }
+
+    private static int checksumOf(Change.ToSystem change) {
+        return change instanceof Change.SetSystem(Key key, byte[] value) && value != null
+                ? Seals.checksum(key.bytes(), 0, key.length()) * 31 + Seals.checksum(value, 0, value.length)
+                : 0;
     }
 
     public static Effect effectOf(@Nullable SystemChange last) {
@@ -39,6 +47,7 @@ public final class SystemChange {
         for (SystemChange last : lastOfEach) {
             for (SystemChange link = last; link != null; link = link.previous) {
                 if (link.touches(wanted)) {
+                    Seals.require(link.checksum == checksumOf(link.change));
                     changes.addFirst(link.change);
                 }
             }
