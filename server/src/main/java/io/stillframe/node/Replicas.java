@@ -10,6 +10,7 @@ import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.host.RangeHostConfig;
 import io.stillframe.range.host.RangeThreads;
 import io.stillframe.range.olddisk.DiskAge;
+import io.stillframe.range.olddisk.Doubts;
 import io.stillframe.range.peer.Peers;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.PeerLinks;
@@ -92,6 +93,7 @@ record Replicas(
         if (diskAge == DiskAge.OLD) {
             throw new DamagedLogException("it has lost its end, or gone back in time, since the node last ran");
         }
+        boolean resumesDoubt = diskAge == DiskAge.CURRENT && Doubts.outlastedClaim(log);
         DiskUse disk = config.disk().use(store.headroomBytes());
         store.setDiskSpace(disk.spareBytes(), disk.nearlyFull());
         // On a range thread, so that nothing the control loop does can delay a heartbeat or an entry.
@@ -115,8 +117,10 @@ record Replicas(
                 disk.spareBytes(),
                 roster::hasReached,
                 listener));
+        // A doubt that has outlasted a restart may have been that of a copy.
+        DiskAge assumedAge = resumesDoubt ? DiskAge.COPIED : diskAge;
         return new Replicas(
-                identity, roster, diskAge, store, threads, copyLoop, log, links, copyLinks, courier, ranges);
+                identity, roster, assumedAge, store, threads, copyLoop, log, links, copyLinks, courier, ranges);
     }
 
     /** Takes a peer's frame, and gives the loop that its link belongs on. */

@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import io.stillframe.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +35,7 @@ class StoriesTest {
                 .toList());
         story.play(List.of("metadata => ok", "kill 2", "start 2", "wait 30s"));
 
-        KnownIssue.expectedToFail("no answer", () -> story.play(List.of("metadata => ok")));
+        story.play(List.of("metadata => ok", "kill 2", "start 2", "wait 30s", "metadata => ok", "id 2 => 2"));
         story.play(List.of("start 4 6", "wait 30s", "metadata => ok", "id 2 => 8", "get => paid"));
     }
 }

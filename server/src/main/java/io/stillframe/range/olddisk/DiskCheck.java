@@ -3,6 +3,7 @@ package io.stillframe.range.olddisk;
 import io.stillframe.wal.Wal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ public final class DiskCheck {
         /** Whether it has shown that the disk was old. It then never vouches. */
         boolean accuses;
 
+        /** Whether it accuses only of what was lost before an earlier start. */
+        boolean accusesOfThePast;
+
         /** The run of the peer that gave the first answer. */
         long answeredIncarnation;
 
@@ -57,6 +61,9 @@ public final class DiskCheck {
     final Doubts doubts;
     final boolean startedInDoubt;
 
+    /** The ranges that settled in an earlier run, since which the machine shows the disk to be current. */
+    final Set<Long> settledBefore;
+
     private final Wal wal;
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private final Consumer<String> onStale;
@@ -71,7 +78,9 @@ public final class DiskCheck {
         this.wal = wal;
         this.doubts = new Doubts(wal);
         this.onStale = onStale;
-        this.startedInDoubt = inDoubt;
+        boolean resumesDoubt = !inDoubt && Doubts.outlastedClaim(wal);
+        this.startedInDoubt = inDoubt || resumesDoubt;
+        this.settledBefore = resumesDoubt ? doubts.settled() : Set.of();
         this.startPosition = wal.durablePosition();
     }
 
@@ -79,6 +88,7 @@ public final class DiskCheck {
     public void begin() {
         if (startedInDoubt) {
             doubts.add(startPosition);
+            doubts.noteSettled(settledBefore);
         }
         if (startedInDoubt || hasRunBefore()) {
             // No two runs of one disk give the same position, so peers can tell a twin of the directory from a restart.
@@ -123,6 +133,20 @@ public final class DiskCheck {
     /** Whether the peer has confirmed that this node's disk is not old. Until then its messages are ignored. */
     public boolean isVouchedBy(int node) {
         return !stale && peer(node).vouched;
+    }
+
+    /** Whether the peer has seen no more than the log held at this start, whatever it says of earlier ones. */
+    boolean hasSeenNoMore(int node) {
+        return isVouchedBy(node) || (!stale && peer(node).accusesOfThePast);
+    }
+
+    /** Notes that these ranges have settled. If that is news, the task runs once it is on disk. */
+    void noteSettled(List<Long> rangeIds, Runnable onDurable) {
+        if (!stale && doubts.noteSettled(rangeIds)) {
+            // A disk that lacks these notes must be seen to have gone back.
+            wal.advancePosition(1);
+            wal.sync(onDurable);
+        }
     }
 
     /** Whether the peer has also written down that this run got further than any other copy of the directory. */
@@ -189,6 +213,7 @@ public final class DiskCheck {
             String found = "node %d has seen this node's log at position %d, but its disk ended at %d"
                     .formatted(node, witnessed, endOfLog);
             peer.accuses = true;
+            peer.accusesOfThePast = witnessed <= startPosition;
             evidence = found;
             if (doubts.awaitAnswerFrom(node)) {
                 review();

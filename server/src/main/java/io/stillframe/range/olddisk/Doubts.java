@@ -1,6 +1,9 @@
 package io.stillframe.range.olddisk;
 
 import io.stillframe.wal.Wal;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The starts at which this node's disk may have been old, numbered from 1. They are kept for good, since such a disk
@@ -18,10 +21,49 @@ public final class Doubts {
     private static final int NEW_RANGE_ID = 1;
     private static final int LAST_ANSWERED = 2;
 
+    /** The last doubt in which every replica settled. The keys above it list those that have, each as a doubt and a range's id. */
+    private static final int ALL_SETTLED_KEY = Integer.MIN_VALUE;
+
+    private static final int RANGE_ID_BITS = 44;
+
     private final Wal wal;
 
     Doubts(Wal wal) {
         this.wal = wal;
+    }
+
+    /** Whether the node claimed this disk while some replicas were in doubt. Its machine's word then covers only the others. */
+    public static boolean outlastedClaim(Wal wal) {
+        Doubts doubts = new Doubts(wal);
+        return wal.witnessed(ALL_SETTLED_KEY) < doubts.count()
+                && !doubts.settled().isEmpty();
+    }
+
+    /** The ranges that are noted to have settled since the last start in doubt. */
+    Set<Long> settled() {
+        Set<Long> ids = new HashSet<>();
+        for (int key = ALL_SETTLED_KEY + 1; count() > 0 && wal.witnessed(key) >>> RANGE_ID_BITS == count(); key++) {
+            ids.add(wal.witnessed(key) & ((1L << RANGE_ID_BITS) - 1));
+        }
+        return ids;
+    }
+
+    /** Returns whether any of them is new. */
+    boolean noteSettled(Collection<Long> rangeIds) {
+        Set<Long> noted = settled();
+        int before = noted.size();
+        for (long id : rangeIds) {
+            if (id >>> RANGE_ID_BITS == 0 && noted.add(id)) {
+                wal.witness(ALL_SETTLED_KEY + noted.size(), ((long) count() << RANGE_ID_BITS) | id);
+            }
+        }
+        return noted.size() > before;
+    }
+
+    void noteAllSettled() {
+        if (!settled().isEmpty()) {
+            wal.witness(ALL_SETTLED_KEY, count());
+        }
     }
 
     /** Whether the disk may have held the range before a start in doubt, and have lost all trace of it. */

@@ -156,7 +156,7 @@ public final class Probation {
     }
 
     private boolean isVouchedForByMajority() {
-        return isMajority(voters(), voter -> voter == node.self || node.check.isVouchedBy(voter));
+        return isMajority(voters(), voter -> voter == node.self || node.check.hasSeenNoMore(voter));
     }
 
     private List<Integer> voters() {

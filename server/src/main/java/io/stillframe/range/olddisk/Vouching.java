@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class Vouching {
     private final Heartbeats heartbeats;
     private final UnbornRanges unborn;
     private final Runnable onSettled;
+    private final BooleanSupplier maySettleInPart;
     private final long startNanos;
     private final Map<Long, Probation> replicas = new LinkedHashMap<>();
     private final Map<Long, Probation> unsettled = new LinkedHashMap<>();
@@ -51,7 +53,10 @@ public final class Vouching {
     /** Whether the replicas have settled, and {@link #onSettled} has yet to run. */
     private boolean settlementDue;
 
-    /** {@code onSettled} runs when the disk is known to hold all that its peers count on. */
+    /**
+     * @param onSettled runs when the disk is known to hold all that its peers count on, or its log says for which ranges it does
+     * @param maySettleInPart whether no release can run here any more that would overlook the latter
+     */
     public Vouching(
             int self,
             Wal wal,
@@ -59,13 +64,15 @@ public final class Vouching {
             DiskCheck check,
             Heartbeats heartbeats,
             UnbornRanges unborn,
-            Runnable onSettled) {
+            Runnable onSettled,
+            BooleanSupplier maySettleInPart) {
         this.self = self;
         this.check = check;
         this.loop = loop;
         this.heartbeats = heartbeats;
         this.unborn = unborn;
         this.onSettled = onSettled;
+        this.maySettleInPart = maySettleInPart;
         lockouts = new Lockouts(wal, loop, check, heartbeats);
         diskInDoubt = check.startedInDoubt;
         startNanos = loop.nanoTime();
@@ -75,7 +82,8 @@ public final class Vouching {
 
     /** Call it for each replica that is opened. A log is blank if it holds nothing beyond the range's birth. */
     public Probation begin(long rangeId, Raft raft, boolean blankLog) {
-        boolean mayBeOld = check.doubts.mayHaveForgotten(rangeId);
+        boolean mayBeOld =
+                check.doubts.mayHaveForgotten(rangeId) && (blankLog || !check.settledBefore.contains(rangeId));
         // The disk's doubt may have ended without a range that could not be born, and whose log has caught up with
         // nobody.
         boolean leftBehind = check.startedInDoubt && unborn.isUnborn(rangeId);
@@ -127,7 +135,15 @@ public final class Vouching {
         // The doubt about a range that was left behind is only in memory, so the next start must be in doubt too.
         if (settlementDue && unsettled.isEmpty() && !(check.startedInDoubt && unborn.hasUnborn())) {
             settlementDue = false;
+            check.doubts.noteAllSettled();
             onSettled.run();
+        } else if (diskInDoubt && check.isAccused() && maySettleInPart.getAsBoolean()) {
+            // Those that need the accuser never settle, and a restart must not put the others in doubt again.
+            check.noteSettled(
+                    replicas.keySet().stream()
+                            .filter(id -> !unsettled.containsKey(id))
+                            .toList(),
+                    onSettled);
         }
         lockouts.tick(news, diskInDoubt);
         if (!check.isAccused()) {
