@@ -7,11 +7,16 @@
 
 **Cause.** A last node is read through only if backups are at hand. Its new range has one voter and commits writes, so `Diagnosis.isStillborn` never holds.
 
-**Open.** Two ways were reasoned through, and neither was built:
+**Fix.** A repair with `--from` now looks for known damage in ranges of one voter. It reads towards the damage from both ends, splits the keys
+around it off, and stops that small range. A stalled only voter counts as dead, so the usual repair builds it from the backups and reports its window.
 
-| Option | Drawback |
+| Option that lost | Drawback |
 |---|---|
 | Always read a last node through | Without any backup, one bad block would then cost the whole range |
-| Let a later repair replace a damaged range of one voter | That range serves. It must be stopped first, and the writes that it has taken since would be lost |
+| Replace the whole range | All the writes that it has taken since would be lost |
 
-**Test.** `DamagedSurvivorTest.theLastNodeTakesABackupThatIsNamedOnlyOnceTheDamageShows` is expected to fail.
+**In a mixed cluster** it waits for the end of the upgrade.
+
+**Test.** `DamagedSurvivorTest.theLastNodeTakesABackupThatIsNamedOnlyOnceTheDamageShows`.
+
+**Cost.** Readable keys within that span go back to the backup too. With two bad blocks in a range, that is all between them. The two splits stay.

@@ -22,6 +22,7 @@ public interface RepairPort {
      * @param voters by the newest entry of its log
      * @param mayLead whether it has data that is not known to differ from the other replicas'
      * @param sound whether it can also read all of that
+     * @param stalled whether it applies nothing more. Release 0.7.0 does not say
      * @param busy whether it leads, or has yet to apply committed entries
      * @param admitted whether it takes part. After a restart, that needs the word of a majority
      * @param sealedAt it has every version up to this timestamp
@@ -32,6 +33,7 @@ public interface RepairPort {
             List<Integer> voters,
             boolean mayLead,
             boolean sound,
+            boolean stalled,
             boolean busy,
             boolean admitted,
             long lastTerm,
@@ -199,6 +201,12 @@ public interface RepairPort {
 
     /** Has these replicas read from end to end. Says at once whether that is over, and has met no damage. */
     CompletableFuture<Boolean> readThrough(List<Long> rangeIds);
+
+    /** For each damaged range whose only voter this node is, a span of whole groups around the keys that cannot be read. */
+    CompletableFuture<List<Span>> unreadableAlone();
+
+    /** Stops such a range if it has just this span, so that it counts as dead. A restart undoes that. */
+    CompletableFuture<Void> giveUp(Span span);
 
     /** Present if a site whose first range has this id was ever founded here. */
     CompletableFuture<Optional<Founded>> founded(long rangeId);

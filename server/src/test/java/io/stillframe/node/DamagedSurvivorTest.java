@@ -3,7 +3,6 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
@@ -72,19 +71,32 @@ class DamagedSurvivorTest {
         assertThat(cluster.result(cluster.client().get(KEY)).isLive()).isFalse();
     }
 
-    @Test
-    void theLastNodeTakesABackupThatIsNamedOnlyOnceTheDamageShows() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void theLastNodeTakesABackupThatIsNamedOnlyOnceTheDamageShows(int newNodes) throws IOException {
         form(3);
         List<Integer> lost = List.of(1, 2);
         damageAndLose(3, lost);
         repair(lost, null, false);
         assertThatThrownBy(() -> cluster.result(cluster.client().get(KEY))).hasMessageContaining("damaged");
+        List<String> later = List.of("a", "b", "y", "z");
+        later.forEach(key -> cluster.put(key, "written since"));
+        for (int added = 0; added < newNodes; added++) {
+            TestNode node = cluster.add("");
+            node.join = List.of(cluster.withId(3).address);
+            node.start();
+        }
+        cluster.runFor(Duration.ofSeconds(20));
 
         List<RepairedSpan> spans = repair(lost, URI, false).spans();
 
-        String reason = "the sources of the second repair";
-        KnownIssue.expectedToFail(
-                reason, () -> assertThat(spans).as(reason).anyMatch(span -> span.source() == Source.BACKUP));
+        assertThat(spans).anyMatch(span -> span.source() == Source.BACKUP);
+        assertThat(cluster.result(cluster.client().get(KEY)).value()).isEqualTo(value);
+        assertThat(later).allMatch(key -> "written since".equals(cluster.get(key)));
+        cluster.eventually(
+                "every replica",
+                () -> cluster.ranges().stream()
+                        .allMatch(range -> range.replicas().size() == 1 + newNodes));
     }
 
     @ParameterizedTest

@@ -187,12 +187,12 @@ final class Diagnosis {
                 && fellows.stream().noneMatch(this::isStillborn);
     }
 
-    /** Whether it is damaged, and its range waits for the first copy of it. Such a range has a leader, but commits nothing. */
+    /** Whether it is damaged, and its range waits for the first copy of it, or has stalled with it. Such a range has a leader, but serves nothing. */
     boolean isStillborn(Remnant remnant) {
         return remnant.range().holdsKeys()
                 && remnant.mayLead()
                 && !remnant.sound()
-                && remnant.voters().size() > 1
+                && (remnant.voters().size() > 1 || remnant.stalled())
                 && fellowsOf(remnant).stream()
                         .allMatch(fellow -> fellow.equals(remnant) || (fellow.lastIndex() == 0 && !fellow.busy()));
     }

@@ -90,6 +90,7 @@ public final class RepairDesk {
                 ReadSurvivors.class,
                 Role.NODE,
                 call -> port.readThrough(call.rangeIds()).thenApply(Reading::new));
+        LoneDamage.serve(cluster, port);
         cluster.handle(RefoundMetadata.class, Role.NODE, desk::refoundHere);
         cluster.handle(RetireReplica.class, Role.NODE, call -> {
             port.retire(call.range(), call.from());

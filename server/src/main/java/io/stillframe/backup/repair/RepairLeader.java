@@ -16,6 +16,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.range.RepairPort.Remnant;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.runtime.Futures;
@@ -83,7 +84,7 @@ final class RepairLeader {
             lostTime.observe(loss, diagnosis);
             List<Span> dead = diagnosis.dead();
             if (diagnosis.unserved().isEmpty()) {
-                return conclude(request, diagnosis);
+                return concludeUnlessDamaged(request, loss, diagnosis);
             }
             if (dead.isEmpty()) {
                 return completedFuture(awaitService(request, diagnosis));
@@ -245,6 +246,34 @@ final class RepairLeader {
                     }
                     return supply;
                 });
+    }
+
+    /** Keys that are served are given up only for a collection that the operator has named. */
+    private CompletableFuture<RepairReport> concludeUnlessDamaged(
+            RepairRanges request, Loss loss, Diagnosis diagnosis) {
+        if (request.from() == null || !term.cluster().hasReached(Release.V0_7_1)) {
+            return conclude(request, diagnosis);
+        }
+        return LoneDamage.find(term.cluster(), loss.survivors())
+                .thenCompose(spans -> spans.isEmpty()
+                        ? conclude(request, diagnosis)
+                        : supply(request).thenCompose(supply -> giveUp(request, loss, spans, supply)));
+    }
+
+    private CompletableFuture<RepairReport> giveUp(RepairRanges request, Loss loss, List<Span> spans, Supply supply) {
+        if (supply.collection() == null) {
+            throw Builder.noSource(spans);
+        }
+        List<String> notes = new ArrayList<>(supply.notes());
+        spans.forEach(span -> notes.add("The only replica of the keys " + span
+                + " is damaged. They will come from the backups, and lose their writes after "
+                + Timestamps.format(supply.through()) + "."));
+        RepairReport plan = new RepairReport(
+                request.lost(), List.of(), List.of(), List.of(), notes, 0, "the damaged keys to be split off");
+        return request.dryRun()
+                ? completedFuture(plan)
+                : LoneDamage.giveUp(term.cluster(), loss.survivors(), spans.getFirst())
+                        .thenApply(_ -> plan);
     }
 
     private CompletableFuture<RepairReport> conclude(RepairRanges request, Diagnosis diagnosis) {

@@ -99,6 +99,7 @@ public final class LocalRepairs implements RepairPort {
                 replica.raft.members().voters(),
                 replica.hasData() && !replica.trust().isUnfit() && !replica.isStranded(),
                 isSound(replica),
+                replica.isStalled(),
                 replaying || replica.raft.leadership() != null || !replica.isQuiet(),
                 replica.probation.isOver(),
                 replica.log.termAt(last),
@@ -123,6 +124,41 @@ public final class LocalRepairs implements RepairPort {
             }
             return completedFuture(allSound);
         });
+    }
+
+    @Override
+    public CompletableFuture<List<Span>> unreadableAlone() {
+        return shop.onLoop(() -> {
+            List<Span> spans = replicas.inKeyOrder().stream()
+                    .filter(this::isAlone)
+                    .map(replica -> replica.shape().span())
+                    .toList();
+            return shop.read(() -> spans.stream()
+                    .filter(shop.store().damagedAmong(spans)::contains)
+                    .flatMap(span -> UnreadableKeys.in(shop.store(), span).stream())
+                    .toList());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> giveUp(Span span) {
+        return shop.onLoop(() -> {
+            Replica replica = replicas.floor(span.start());
+            if (replica != null
+                    && replica.shape().span().equals(span)
+                    && isAlone(replica)
+                    && replica.isQuiet()
+                    && !replica.isApplying()) {
+                replica.stall();
+                replica.raft.resign();
+            }
+            return CompletableFuture.allOf();
+        });
+    }
+
+    private boolean isAlone(Replica replica) {
+        return replica.hasData()
+                && replica.raft.members().voters().equals(List.of(shop.node().id()));
     }
 
     @Override
