@@ -20,14 +20,21 @@ before. Its disk is suspect, so it is rebuilt in its turn, once the cluster can 
 - Finding the flipped bit from the checksum. Disks lose sectors, and in a batch of 1 MiB one such loss in 500 would pass for a bit.
 - Treating the node as an old disk. Two such nodes are no majority.
 
+**Second fix.** The part that no checkpoint covers is the last minute or two. Each second and each MiB, the log now records the XOR of its
+4 KiB sectors. A start that cannot get past damage works out how one sector has changed, and tries that on each sector of the unreadable batches until their checksums
+agree. It writes that sector again, so no entry or vote is missing, and the node is rebuilt in its turn. A sum can lie in the last sector that it covers, so
+the next sum covers that sector again. Sums are masked: the first, bare ones held copies of headers, which recovery took for batches.
+Confining the loss to the ranges in the bad batch lost: each would need a way to vote without its log.
+In a mixed cluster no sums are written, since 0.7.0 takes one for damage. They cost 4 KiB a second, 0.4% of a busy log, and an XOR of each byte, which was not timed.
+
 **What remains.** These still cost the node at once:
 
-- Damage behind the first entry that the last checkpoint needs. That is the last minute or two, or more while a replica has stalled.
+- Damage behind the first entry that the last checkpoint needs, if it is in the log's last second, takes two sectors of one sum, or lies in a batch of over 8 MiB.
   The bytes may have held any range's newest entry, which only the other damaged node shares. No vote of such a node is safe.
 - A missing file, a file's header, a file with no readable batch, and a read that the disk refuses.
 - Any damage until every node runs 0.6.0, since earlier releases take a checkpoint for damage.
 
-**Tests.** `DamagedLogsTest`, whose test of unflushed entries is a known issue; the two tests of checkpoints in `WalTest`; and the
+**Tests.** `DamagedLogsTest`, whose test of the last second is a known issue; the tests of checkpoints and of wiped sectors in `WalTest`; and the
 `checkpoints` scenario, which goes on through crashes with damaged files. It passed 20,000 seeds. Of seven planted bugs it caught five,
 and `WalTest` the other two. On real processes, two nodes with a wiped sector each served every key, and were rebuilt in turn.
 

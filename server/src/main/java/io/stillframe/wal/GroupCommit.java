@@ -1,9 +1,11 @@
 package io.stillframe.wal;
 
 import io.stillframe.runtime.Loop;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gathers records into batches, and keeps at most one batch on its way to the disk. Any strand adds records, and the log's
@@ -12,8 +14,8 @@ import java.util.List;
 final class GroupCommit {
 
     /**
-     * Damage to the very last batch looks like a torn write, so a log that falls idle ends with an empty batch. One bad
-     * sector can take both, so the empty batch's location also goes into {@link SyncedEnd}. A busy log notes one as often.
+     * Damage to the very last batch looks like a torn write, so a log that falls idle ends with a batch without changes. One bad
+     * sector can take both, so that batch's location also goes into {@link SyncedEnd}. A busy log notes one as often.
      */
     private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
 
@@ -24,6 +26,7 @@ final class GroupCommit {
     private final SyncedEnd syncedEnd;
     private final Listener listener;
     private final BatchBuffer buffer = new BatchBuffer();
+    private final ParitySums parity = new ParitySums();
     private List<LogRecord> pending = new ArrayList<>();
     private int pendingBytes = BatchHeader.BYTES;
     private List<Runnable> waiting = new ArrayList<>();
@@ -32,6 +35,8 @@ final class GroupCommit {
     private long changes;
     private long durableChanges;
     private long keptFrom;
+    private BooleanSupplier mayKeepParity = () -> false;
+    private boolean keepsParity;
     private boolean headerWanted;
     private boolean recordingEnd;
     private boolean busy;
@@ -109,6 +114,10 @@ final class GroupCommit {
         recordingEnd = recording;
     }
 
+    synchronized void keepParityOnce(BooleanSupplier allowed) {
+        mayKeepParity = allowed;
+    }
+
     synchronized long durableChanges() {
         return durableChanges;
     }
@@ -137,6 +146,10 @@ final class GroupCommit {
             }
             if (hasRecords() || headerWanted) {
                 headerWanted = false;
+                if (confirmationDue) {
+                    parity.endStretch();
+                }
+                parity.takeFinished(this::add);
                 write(callbacks);
                 return;
             }
@@ -157,9 +170,15 @@ final class GroupCommit {
         boolean recordEnd = recordingEnd;
         boolean recordStart = confirmationDue;
         confirmationDue = false;
+        keepsParity = keepsParity || mayKeepParity.getAsBoolean();
+        boolean summed = keepsParity;
         LogSegment segment = segments.forBatch(location, bytes);
         threads.write(() -> {
-            segment.write(buffer.fill(records, bytes), location, batchChanges, batchKeptFrom);
+            ByteBuffer batch = buffer.fill(records, bytes);
+            segment.write(batch, location, batchChanges, batchKeptFrom);
+            if (summed) {
+                parity.add(segment, location, batch);
+            }
             if (recordEnd) {
                 syncedEnd.enclose(location, end);
             } else if (recordStart) {

@@ -21,6 +21,7 @@ sealed interface LogRecord {
     byte WITNESS = 5;
     byte NOTE = 6;
     byte CHECKPOINT = 7;
+    byte PARITY = 8;
 
     int STATE_BYTES = 6 * Long.BYTES + Integer.BYTES;
 
@@ -63,6 +64,9 @@ sealed interface LogRecord {
     /** The node's own note. It replaces the earlier ones. */
     record Note(byte[] content) implements LogRecord {}
 
+    /** The masked XOR of the sectors between two offsets of the segment file with this salt. Releases before 0.7.1 cannot read it. */
+    record Parity(long salt, long from, long to, byte[] sum) implements LogRecord {}
+
     default int storedBytes() {
         return FRAME_BYTES
                 + switch (this) {
@@ -72,6 +76,7 @@ sealed interface LogRecord {
                         Long.BYTES + checkpoint.states().size() * STATE_BYTES;
                     case Witness _ -> Integer.BYTES + Long.BYTES;
                     case Note note -> note.content().length;
+                    case Parity parity -> 3 * Long.BYTES + parity.sum().length;
                 };
     }
 
@@ -92,6 +97,8 @@ sealed interface LogRecord {
             case Witness(int node, long position) ->
                 out.put(WITNESS).putInt(node).putLong(position);
             case Note(byte[] content) -> out.put(NOTE).put(content);
+            case Parity(long salt, long from, long to, byte[] sum) ->
+                out.put(PARITY).putLong(salt).putLong(from).putLong(to).put(sum);
         }
         out.putInt(Checksums.of(out, start, out.position() - start));
     }
@@ -132,6 +139,7 @@ sealed interface LogRecord {
             case CHECKPOINT -> readCheckpoint(in);
             case WITNESS -> new Witness(in.getInt(), in.getLong());
             case NOTE -> new Note(readRest(in));
+            case PARITY -> new Parity(in.getLong(), in.getLong(), in.getLong(), readRest(in));
             default -> throw new DamagedLogException("a record has the unknown type " + type);
         };
     }

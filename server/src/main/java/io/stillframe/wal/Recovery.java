@@ -30,13 +30,18 @@ final class Recovery {
     /** What was found. The log goes on at {@code end}. */
     record Result(List<LogSegment> segments, long end, long changes, long keptFrom) {}
 
+    /** Gives fewer bytes than asked for only at its end. */
+    interface Source {
+        ByteBuffer read(long offset, int length) throws IOException;
+    }
+
     Recovery(SegmentFiles files, Replay replay) {
         this.files = files;
         this.replay = replay;
     }
 
-    Result run(Wal.Past past) throws IOException {
-        for (SegmentFile file : files.openAll()) {
+    Result run(List<SegmentFile> found, Wal.Past past) throws IOException {
+        for (SegmentFile file : found) {
             replaySegment(file);
         }
         for (String name : files.namesInOtherDigits()) {
@@ -72,7 +77,7 @@ final class Recovery {
             return false;
         }
         SegmentFile file = files.open(name);
-        Batch first = readBatch(file, new FileWindow(file.file(), CHUNK_BYTES), SegmentFile.HEADER_BYTES);
+        Batch first = readBatch(file, new FileWindow(file.file(), CHUNK_BYTES)::read, SegmentFile.HEADER_BYTES);
         file.file().close();
         return first == null || segments.isEmpty() || first.header().location() == end;
     }
@@ -129,14 +134,14 @@ final class Recovery {
     /** The first whole batch from this offset on, or null where the file's batches end. */
     private static @Nullable Batch nextBatch(SegmentFile file, FileWindow window, long from) throws IOException {
         long offset = from;
-        Batch batch = readBatch(file, window, offset);
+        Batch batch = readBatch(file, window::read, offset);
         while (batch == null) {
             OptionalLong later = headerAfter(file, offset);
             if (later.isEmpty() && offset == from) {
                 return null;
             }
             offset = later.orElseThrow(() -> new DamagedLogException(unreadable(file, from)));
-            batch = readBatch(file, window, offset);
+            batch = readBatch(file, window::read, offset);
         }
         return new Batch(batch.header(), batch.body(), offset - from);
     }
@@ -145,7 +150,7 @@ final class Recovery {
         return file.name() + " is unreadable at byte " + offset + ", and the log goes on after that";
     }
 
-    private static @Nullable Batch readBatch(SegmentFile file, FileWindow window, long offset) throws IOException {
+    static @Nullable Batch readBatch(SegmentFile file, Source window, long offset) throws IOException {
         BatchHeader header = BatchHeader.decode(window.read(offset, BatchHeader.BYTES), file.salt());
         if (header == null) {
             return null;
@@ -157,7 +162,7 @@ final class Recovery {
     }
 
     /** A later batch proves that the unreadable one at this offset was once whole and acknowledged. */
-    private static OptionalLong headerAfter(SegmentFile file, long badOffset) throws IOException {
+    static OptionalLong headerAfter(SegmentFile file, long badOffset) throws IOException {
         for (long from = badOffset + 1; from < file.bytes(); from += CHUNK_BYTES) {
             int length = (int) Math.min(file.bytes() - from, CHUNK_BYTES + BatchHeader.BYTES);
             ByteBuffer chunk = file.file().read(from, length);
@@ -172,5 +177,5 @@ final class Recovery {
     }
 
     /** {@code skippedBytes} are the unreadable ones just before it. */
-    private record Batch(BatchHeader header, ByteBuffer body, long skippedBytes) {}
+    record Batch(BatchHeader header, ByteBuffer body, long skippedBytes) {}
 }

@@ -40,6 +40,7 @@ final class Replay {
             case LogRecord.Checkpoint checkpoint -> accept(checkpoint, location);
             case LogRecord.Witness witness -> witnesses.replay(witness);
             case LogRecord.Note saved -> note.replay(saved);
+            case LogRecord.Parity _ -> {}
         }
     }
 

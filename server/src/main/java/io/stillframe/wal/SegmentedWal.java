@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,19 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
             throws IOException {
         SegmentFiles files = new SegmentFiles(directory, environment.newRandom(), options);
         Replay replay = new Replay();
-        Recovery.Result recovered = new Recovery(files, replay).run(past);
+        List<SegmentFile> all = files.openAll();
+        Recovery.Result recovered;
+        String mended = null;
+        try {
+            recovered = new Recovery(files, replay).run(all, past);
+        } catch (DamagedLogException damage) {
+            if (!SectorMender.mend(all)) {
+                throw damage;
+            }
+            mended = "a bad sector had to be worked out from the others";
+            replay = new Replay();
+            recovered = new Recovery(files, replay).run(all, past);
+        }
         SyncedEnd.requireReached(directory, recovered.end(), past);
         for (LogIndex index : replay.indexes.values()) {
             index.requireNoGaps();
@@ -54,8 +67,8 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
 
         witnesses = replay.witnesses;
         note = replay.note;
-        skippedDamage = replay.skippedDamage();
-        skippedBefore = replay.damagedBefore();
+        skippedDamage = mended == null ? replay.skippedDamage() : mended;
+        skippedBefore = mended == null ? replay.damagedBefore() : recovered.end();
         cacheBytesMax = options.cacheBytes();
         budgetBytes = options.budgetBytes();
         firstLocation = found.segments().getFirst().start();
@@ -137,6 +150,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     @Override
     public void setOnlyCopy(boolean onlyCopy) {
         commits.setRecordingEnd(onlyCopy);
+    }
+
+    @Override
+    public void keepParityOnce(BooleanSupplier allowed) {
+        commits.keepParityOnce(allowed);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.stillframe.raft.RaftLog;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +75,10 @@ public interface Wal extends AutoCloseable {
      */
     void checkpoint();
 
-    /** The damage that opening the log got past by a checkpoint, if any. */
+    /** Once that is allowed, the log keeps what it needs to mend a bad sector. Releases before 0.7.1 then cannot read it. */
+    void keepParityOnce(BooleanSupplier allowed);
+
+    /** The damage that opening the log mended, or got past by a checkpoint, if any. */
     @Nullable
     String skippedDamage();
 

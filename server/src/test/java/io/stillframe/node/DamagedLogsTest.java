@@ -8,6 +8,7 @@ import io.stillframe.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A bit flips in the log entry of one range, before or long after the store has flushed it. */
@@ -39,18 +40,34 @@ class DamagedLogsTest {
 
     @Test
     void norDoTwoThatAreDamagedInEntriesWhichAreNotYetFlushed() {
+        assertThat(readAfterDamageToUnflushedEntries(Duration.ofSeconds(5))).isCompleted();
+
+        cluster.awaitAllOn(1, 4, 5);
+        cluster.nodes.getFirst().kill();
+        List.of("k000", "k001").forEach(key -> assertThat(cluster.get(key)).isEqualTo("newer " + key));
+    }
+
+    @Test
+    void norDoTwoThatAreDamagedInTheirLastSecond() {
+        var read = readAfterDamageToUnflushedEntries(Duration.ZERO);
+
+        String reason = "a read of a range that the damage does not touch";
+        KnownIssue.expectedToFail(reason, () -> assertThat(read).as(reason).isCompleted());
+    }
+
+    private CompletableFuture<?> readAfterDamageToUnflushedEntries(Duration age) {
         writeThreeRanges();
         cluster.nodes.forEach(node -> node.stall("flush", Duration.ofHours(1)));
         List.of("k000", "k001").forEach(key -> cluster.put(key, "newer " + key));
-        cluster.runFor(Duration.ofSeconds(5));
+        cluster.put("k002", "a later batch");
+        cluster.runFor(age.plusMillis(20));
         restartWithDamagedEntry(cluster.nodes.get(1), "newer k000");
         restartWithDamagedEntry(cluster.nodes.get(2), "newer k001");
         cluster.runFor(Duration.ofMinutes(2));
         var read = cluster.client().get(Key.of("k002"));
         cluster.runFor(Duration.ofMinutes(1));
 
-        String reason = "a read of a range that the damage does not touch";
-        KnownIssue.expectedToFail(reason, () -> assertThat(read).as(reason).isCompleted());
+        return read;
     }
 
     @Test

@@ -372,6 +372,48 @@ class WalTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {50, 3000, 20_000})
+    void anyOneWipedSectorIsMendedButAFilesFirstAndTheLogsLast(int entryBytes) throws IOException {
+        WalOptions options = new WalOptions(1 << 20, 32 << 10, 64 << 10, 1 << 20);
+        open(folder.mount(), options);
+        wal.keepParityOnce(() -> true);
+        for (int i = 0; i < 20; i++) {
+            append(1, entryBytes);
+            simulator.runFor(Duration.ofMillis(600));
+        }
+        simulator.runFor(PATIENCE);
+        process.kill();
+        int mended = 0;
+        int refused = 0;
+
+        for (String name : segmentNames(folder)) {
+            for (int at = 4096; at + 4096 <= folder.files().get(name).size(); at += 4096) {
+                SimFolder copy = folder.copy();
+                copy.files().get(name).write(at, ByteBuffer.allocate(4096));
+                try {
+                    open(copy.mount(), options);
+                } catch (DamagedLogException _) {
+                    refused++;
+                    continue;
+                }
+                if (wal.skippedDamage() != null) {
+                    assertThat(refused)
+                            .as("earlier sectors that were not mended")
+                            .isZero();
+                    mended++;
+                }
+                for (int index = 1; index <= 20; index++) {
+                    assertThat(read(1, index).payload()).isEqualTo(payload(index, entryBytes));
+                }
+                process.kill();
+            }
+        }
+
+        assertThat(mended).isGreaterThan(5);
+        assertThat(refused).as("the sector that the last sum shares with its stretch").isLessThanOrEqualTo(1);
+    }
+
     @Test
     void aCheckpointMakesDamageHarmlessOnlyBeforeTheFirstUnreleasedEntry() throws IOException {
         open(folder.mount(), WalOptions.DEFAULT);

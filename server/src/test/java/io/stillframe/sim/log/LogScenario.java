@@ -77,6 +77,7 @@ public final class LogScenario {
                 damageAndGoOn();
             }
             wal.setOnlyCopy(life % 3 == 1);
+            wal.keepParityOnce(() -> ranges % 2 == 0);
             folder.cutPowerAfter(random.nextInt(300));
             maybeFailSync(40);
             loop.execute(() -> act(random.nextInt(500)));
