@@ -1,6 +1,6 @@
 # One write of a damaged key stops a range of one replica
 
-**Open.** **Found by** the tester of the fixes to backups and replicas, before 0.6.0 was released.
+**Found by** the tester of the fixes to backups and replicas, before 0.6.0 was released.
 
 **How it showed.** On a cluster of one node with one bad block, a `DEL` of a key in it made every later write of the range hang,
 and after a restart its reads too. 0.5.0 set all data aside instead. The second tester of the fixes to the core added that
@@ -13,11 +13,15 @@ and after a restart its reads too. 0.5.0 set all data aside instead. The second 
 cached key in a bad block was confirmed, and stopped the range after the next crash. To close that, every conditional write
 would have to read the disk before it is logged, and a block could still go bad between then and the replay.
 
-**Rejected.** Failing the write as it is applied. A replay, or a new replica, could read the key and give another result.
+**Fix.** A range's only member fails such a write as it applies it. That was once rejected, since a replay could read the key and give another
+result. So the range answers nobody, and applies nothing more, until the store has flushed the failure. A later member starts from a copy.
 
-**Not tried.** Reading first only on a replica that is known to be damaged, on one thread and past the cache. That would not help
-the write that is the first to meet the block.
+**Open.** A write that meets the block in a replay still stops its range. It may have been confirmed before the crash, with other keys too, so failing it
+would lose it unnoticed. `restore --replace` over the block still fails, since it must be able to put the old values back. A plain `SET` replaces a damaged key, and
+`init --restore` on an empty directory brings all back.
 
-**The way out** is `init --restore` on an empty directory. On real processes it brought back all 4,000 keys of a stopped range.
+**In a mixed cluster** nothing differs: no other replica applies the entry, and its receipt is an ordinary failure.
 
-**Tests.** `OnlyReplicaTest`: `aRangeGoesOnAfterAWriteThatReadsADamagedKey` and `aRestoreReplacesADamagedKey` are expected to fail.
+**Tests.** `OnlyReplicaTest`, of which `aRestoreReplacesADamagedKey` is expected to fail.
+
+**Cost.** Each such write holds its range up for a flush.

@@ -1,10 +1,10 @@
 package io.stillframe.wal;
 
-import java.util.Random;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 
 /**

@@ -87,10 +87,37 @@ class OnlyReplicaTest {
         var next = cluster.client().put(Key.of("sound"), new byte[1]);
         cluster.eventually("the next write's end", next::isDone);
 
+        assertThat(write.exceptionNow()).hasMessageContaining("The store is damaged");
+        assertThat(next).as("a write of a sound key").isCompleted();
+    }
+
+    @Test
+    void nobodyHearsOfThatFailureWhileAReplayCouldUndoIt() throws IOException {
+        damage();
+        cluster.nodes.getFirst().stall("flush", Duration.ofSeconds(3));
+
+        var write = cluster.client().write(reading(1, DAMAGED));
+        cluster.runFor(Duration.ofSeconds(2));
+
+        assertThat(write).isNotDone();
+        cluster.runFor(Duration.ofSeconds(2));
         assertThat(write).isCompletedExceptionally();
-        expectedToFail(
-                "a write of a sound key",
-                () -> assertThat(next).as("a write of a sound key").isCompleted());
+    }
+
+    @Test
+    void aTransactionThatReadsADamagedKeyFailsAsAWhole() throws IOException {
+        cluster.call(new Admin.SplitRanges(List.of(Key.of("m"))));
+        damage();
+        List<Step> steps = List.of(Step.put(Key.of("a"), new byte[1]), new Step.Append(DAMAGED, new byte[1]));
+
+        for (List<Step> order : List.of(steps, steps.reversed())) {
+            var write = cluster.client().write(new Write(List.of(), order, false));
+            cluster.eventually("its end", write::isDone);
+            assertThat(write.exceptionNow()).hasMessageContaining("The store is damaged");
+        }
+
+        assertThat(cluster.result(cluster.client().get(Key.of("a"))).isLive()).isFalse();
+        cluster.put(DAMAGED.toString(), "no longer held");
     }
 
     @Test

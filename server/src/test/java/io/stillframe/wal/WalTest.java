@@ -411,7 +411,9 @@ class WalTest {
         }
 
         assertThat(mended).isGreaterThan(5);
-        assertThat(refused).as("the sector that the last sum shares with its stretch").isLessThanOrEqualTo(1);
+        assertThat(refused)
+                .as("the sector that the last sum shares with its stretch")
+                .isLessThanOrEqualTo(1);
     }
 
     @Test

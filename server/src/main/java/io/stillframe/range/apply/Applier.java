@@ -3,6 +3,7 @@ package io.stillframe.range.apply;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Knob;
 import io.stillframe.raft.Entry;
+import io.stillframe.raft.Leadership;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.RangeLoop;
@@ -91,6 +92,7 @@ public final class Applier {
     private final ReplicaScheduler scheduler;
     private final ApplyMeter meter;
     private final Parcels parcels;
+    private final Flusher flusher;
     private final Listener listener;
     private final ReplicaQueue ready = new ReplicaQueue(ReplicaQueue.Purpose.APPLY);
     private final Stopwatch backlog;
@@ -112,6 +114,7 @@ public final class Applier {
             ColdKeys coldKeys,
             DamageWatch damage,
             Parcels parcels,
+            Flusher flusher,
             Listener listener) {
         this.node = node;
         this.replicas = replicas;
@@ -123,6 +126,7 @@ public final class Applier {
         this.writerBusy = new Stopwatch(node.loop());
         this.meter = meter;
         this.parcels = parcels;
+        this.flusher = flusher;
         this.listener = listener;
         this.backlog = new Stopwatch(node.loop());
         this.coldKeys = coldKeys;
@@ -250,7 +254,7 @@ public final class Applier {
             } catch (DamagedStoreException found) {
                 node.loop().execute(() -> {
                     largeWrites.end();
-                    stall(replica, found);
+                    onDamage(replica, entry, found);
                 });
             }
         });
@@ -335,7 +339,7 @@ public final class Applier {
                     resumable.add(resumption);
                     scheduler.requestRound();
                 },
-                found -> stall(replica, found));
+                found -> onDamage(replica, waiting.getFirst(), found));
     }
 
     private void parkIfLacking(Replica replica, Applied result) {
@@ -367,13 +371,41 @@ public final class Applier {
     }
 
     /** A task of the replica's may still be with the writer, which will do nothing with it. */
-    private void stall(Replica replica, DamagedStoreException found) {
+    private void onDamage(Replica replica, Entry entry, DamagedStoreException found) {
         damage.noted(found);
         writer.run(_ -> {}, () -> {
-            replica.letGo();
-            replica.stall();
-            listener.onStalled(replica);
+            if (decidesAlone(replica, entry)) {
+                fail(replica, entry, found);
+            } else {
+                replica.letGo();
+                replica.stall();
+                listener.onStalled(replica);
+            }
         });
+    }
+
+    /** An entry of an earlier term may have been applied and confirmed before a crash. */
+    private boolean decidesAlone(Replica replica, Entry entry) {
+        Leadership leadership = replica.raft.leadership();
+        return leadership != null
+                && entry.index() >= leadership.firstIndex()
+                && replica.descriptor().members().equals(List.of(node.id()));
+    }
+
+    /** A replay might be able to read the key. So nobody hears of the failure, and nothing follows it, until it is on disk. */
+    private void fail(Replica replica, Entry entry, DamagedStoreException found) {
+        LargeWrite failing = LargeWrite.failing(entry, found.getMessage() + " No other node has this range.");
+        ApplyTask task = new ApplyTask(replica.state(), List.of(entry), null, failing, Map.of());
+        replica.onDispatched(entry.index());
+        writer.call(
+                stored -> stored.apply(List.of(task)).getFirst(),
+                result -> flusher.whenFlushed(() -> {
+                    if (!replica.isGone()) {
+                        replica.letGo();
+                        report(replica, task, result);
+                        enqueue(replica);
+                    }
+                }));
     }
 
     private void report(Replica replica, ApplyTask task, Applied result) {

@@ -148,6 +148,7 @@ final class LoopParts implements Replica.Events {
                 coldKeys,
                 shared.damage,
                 parcels,
+                flusher,
                 lifecycle));
         for (RangeLoop own : loops.all()) {
             Applier applier = appliers.all().get(own.number());

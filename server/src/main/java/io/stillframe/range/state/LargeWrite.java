@@ -1,7 +1,10 @@
 package io.stillframe.range.state;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.raft.Entry;
 import io.stillframe.storage.Store;
+import java.util.List;
+import java.util.Map;
 
 /**
  * What a write of very many keys does if it is applied. Reading its keys can take seconds, so this is worked out away
@@ -20,6 +23,13 @@ public final class LargeWrite {
 
     public static boolean isIn(Entry entry) {
         return entry.kind() == Entry.Kind.DATA && LogCommand.isLargeWrite(entry.payload());
+    }
+
+    /** Has the entry's write fail, and change nothing. No other replica, and no replay, may ever apply that entry. */
+    public static LargeWrite failing(Entry entry, String reason) {
+        LogCommand.OfWrite command = (LogCommand.OfWrite) LogCommand.decode(entry.payload());
+        Trial trial = new Trial(new Outcome.Failed(ErrorCode.ERR, reason), List.of(), Map.of(), Long.MAX_VALUE);
+        return new LargeWrite(command, trial, WriteCost.of(command, _ -> 0));
     }
 
     /** The store must hold all earlier entries of the range, and take no later one until this has been applied. */
