@@ -17,6 +17,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
+import io.stillframe.sim.SimDisk;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -140,7 +141,11 @@ class ReplaceTest extends ClusterFixture {
         pass(60);
         cluster.call(new JobCalls.ResumeJob(job.job()));
         cluster.hurry(job);
-        pass(5);
+        // A full disk ends the hold for change feeds.
+        cluster.nodes.getFirst().disk.use = SimDisk.FULL;
+        pass(3);
+        cluster.nodes.getFirst().disk.use = SimDisk.ROOMY;
+        pass(2);
 
         JobInfo backup = cluster.completed(cluster.call(
                 new JobCalls.CreateBackup(cluster.newRequestId(), TestCluster.URI, null, false, NEWEST, true)));

@@ -17,14 +17,14 @@ final class FileParts extends AbstractList<byte[]> {
     private int size;
 
     void append(byte[] bytes) {
-        if (bytes.length <= PART_BYTES_MAX) {
-            present().add(bytes);
-        } else {
-            for (int at = 0; at < bytes.length; at += PART_BYTES_MAX) {
-                present().add(Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + PART_BYTES_MAX)));
+        List<byte[]> present = parts;
+        for (int at = 0; at < bytes.length; at += PART_BYTES_MAX) {
+            int end = Math.min(bytes.length, at + PART_BYTES_MAX);
+            size++;
+            if (present != null) {
+                present.add(end - at == bytes.length ? bytes : Arrays.copyOfRange(bytes, at, end));
             }
         }
-        size = present().size();
     }
 
     /** Any thread. */
@@ -34,19 +34,15 @@ final class FileParts extends AbstractList<byte[]> {
 
     @Override
     public byte[] get(int index) {
-        return present().get(index);
+        List<byte[]> present = parts;
+        if (present == null) {
+            throw new ArchiveException("the upload was given up", true, null);
+        }
+        return present.get(index);
     }
 
     @Override
     public int size() {
         return size;
-    }
-
-    private List<byte[]> present() {
-        List<byte[]> present = parts;
-        if (present == null) {
-            throw new ArchiveException("the upload was given up", true, null);
-        }
-        return present;
     }
 }

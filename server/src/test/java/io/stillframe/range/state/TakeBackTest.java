@@ -2,6 +2,9 @@ package io.stillframe.range.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
@@ -18,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +104,26 @@ class TakeBackTest {
         apply(increment(2), TAKE_BACK);
 
         assertThat(store.latest(KEY).value()).containsExactly('2');
+    }
+
+    @Test
+    void scansFindTheKeysThatItHadDeleted() {
+        apply(new LogCommand.Load(
+                JOB,
+                IntStream.range(0, 100)
+                        .mapToObj(n -> Version.absent(Key.of("k" + "x".repeat(n))))
+                        .toList()));
+        assertThat(scan()).isEmpty();
+
+        apply(new LogCommand.Fence(-JOB, Span.ALL), TAKE_BACK);
+        assertThat(scan()).containsExactly(OLD);
+    }
+
+    private List<Version> scan() {
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            return snapshot.read(Cursor.at(KEY), Key.EMPTY, Selection.stateAt(timestamp), new PageLimits(1 << 20, 10))
+                    .versions();
+        }
     }
 
     private void assertUndoneAfterGc() {
