@@ -85,9 +85,11 @@ public final class MemoryDestination implements Destination {
 
     @Override
     public void put(String name, List<byte[]> parts) {
-        ByteArrayOutputStream content = new ByteArrayOutputStream();
-        parts.forEach(content::writeBytes);
-        call(Operation.PUT, name, () -> files.put(name, content.toByteArray()) == null);
+        call(Operation.PUT, name, () -> {
+            ByteArrayOutputStream content = new ByteArrayOutputStream();
+            parts.forEach(content::writeBytes);
+            return files.put(name, content.toByteArray()) == null;
+        });
     }
 
     @Override
