@@ -4,16 +4,20 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.ReadAhead;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,52 +41,101 @@ public final class Lineage {
 
     /**
      * A full and the incrementals up to the newest backup, with every version since the given time if the collection has
-     * them, and otherwise as many as it has. Null if the cluster has no backup here.
+     * them, and otherwise as many as it has. It reaches back through no backup that is in doubt. Null if the cluster has
+     * no backup here.
      */
     public @Nullable Chain reachingBackTo(String clusterId, long oldest) {
         if (chooser.views().view(Scope.ALL).contents().newestAsOf(clusterId) == 0) {
             return null;
         }
-        long newest = archive.state(null, clusterId, false).chain().asOf();
+        Chain restored = ofRestore(clusterId);
+        Set<String> noted = new HashSet<>(archive.notes().unusable());
+        noted.addAll(archive.notes().lostWrites().all());
         Chooser.Chosen chosen = chooser.choose(Scope.ALL, view -> {
-            RestorableTimes opened = new RestorableTimes(view.contents().backups()).only(keys::opens);
+            IncompleteBackups incomplete = view.contents().incomplete();
+            RestorableTimes opened = opened(view, noted).only(backup -> !incomplete.mayLackKeys(backup));
             Route longest = null;
+            long reach = restored.backups().getFirst().firstRestorable();
             for (BackupSummary full : opened.backupsOf(clusterId).reversed().stream()
                     .filter(BackupSummary::startsChain)
                     .toList()) {
                 Route onward = Objects.requireNonNullElse(
                         opened.following(clusterId, full.asOf()), new Route(List.of(), full.asOf()));
-                if (onward.asOf() < newest) {
+                if (reach <= oldest || onward.asOf() < restored.asOf()) {
                     break;
                 }
-                if (longest == null
-                        || full.firstRestorable() < longest.backups().getFirst().firstRestorable()) {
+                if (full.firstRestorable() < reach) {
+                    reach = full.firstRestorable();
                     longest = new Route(
                             Stream.concat(Stream.of(full), onward.backups().stream())
                                     .toList(),
                             onward.asOf());
                 }
-                if (full.firstRestorable() <= oldest) {
-                    break;
-                }
             }
             return longest;
         });
-        if (chosen == null) {
-            throw new ArchiveException("the collection changed while it was being read", true, null);
-        }
-        return chosen.chain();
+        return chosen == null ? restored : chosen.chain();
     }
 
-    /** The incrementals that lead from the first time to the second or beyond. Null if there is a gap. */
+    /**
+     * The chain, if it gives these spans the state that a restore gives them. Otherwise the restore's own chain, whose full
+     * may have been taken because the older backups were wrong.
+     */
+    public Chain checked(Chain chain, String clusterId, List<Span> spans) {
+        Chain restored = archive.state(chain.asOf(), clusterId, false).chain();
+        if (restored.ids().equals(chain.ids())) {
+            return chain;
+        }
+        for (Span span : spans) {
+            Fingerprint older = fingerprint(chain, span);
+            Fingerprint newer = older == null ? null : fingerprint(restored, span);
+            if (older == null || (newer != null && !newer.equals(older))) {
+                return restored;
+            }
+        }
+        return chain;
+    }
+
+    /**
+     * The incrementals that lead from the first time to the second or beyond. Null if there is a gap, or noted damage that
+     * a restore would not meet.
+     */
     public @Nullable Chain between(String clusterId, long reached, long least) {
+        Set<String> noted = archive.notes().unusable();
+        Chain sound = between(clusterId, reached, least, noted);
+        return sound != null
+                        || noted.isEmpty()
+                        || Collections.disjoint(noted, ofRestore(clusterId).ids())
+                ? sound
+                : between(clusterId, reached, least, Set.of());
+    }
+
+    private @Nullable Chain between(String clusterId, long reached, long least, Set<String> avoided) {
         Chooser.Chosen chosen = chooser.choose(Scope.since(reached), view -> {
-            Route onward = new RestorableTimes(view.contents().backups())
-                    .only(keys::opens)
-                    .following(clusterId, reached);
+            Route onward = opened(view, avoided).following(clusterId, reached);
             return onward == null || onward.asOf() < least ? null : onward;
         });
         return chosen == null ? null : chosen.chain();
+    }
+
+    private RestorableTimes opened(View view, Set<String> avoided) {
+        return new RestorableTimes(view.contents().backups()).only(keys::opens).without(avoided);
+    }
+
+    private Chain ofRestore(String clusterId) {
+        return archive.state(null, clusterId, false).chain();
+    }
+
+    /** Null if the span's data is damaged. */
+    private @Nullable Fingerprint fingerprint(Chain chain, Span span) {
+        try {
+            return archive.fingerprint(chain, span, Runnable::run);
+        } catch (ArchiveException failure) {
+            if (failure.mayPass()) {
+                throw failure;
+            }
+            return null;
+        }
     }
 
     /** By key, and then by rising timestamp. */

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
@@ -708,6 +711,139 @@ class RepairTest {
         standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
 
         assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aRepairReadsCompleteRoundsThatTheLogLacks() {
+        form(3);
+        schedule();
+        node(3).cutPower();
+        pass(3);
+        awaitRound();
+        Set<String> earlier = Set.copyOf(destination.files().keySet());
+        cluster.write(List.of(key(0)), 33);
+        awaitRound();
+        destroy(1, 2);
+        destination.files().keySet().removeIf(name -> name.startsWith(Layout.LOG) && !earlier.contains(name));
+        node(3).start();
+
+        repair(usual());
+
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(33);
+    }
+
+    @Test
+    void aRepairReadsAReadOnlyCollectionWithAnUnfinishedRound() {
+        form(3);
+        schedule();
+        node(3).cutPower();
+        pass(3);
+        cluster.write(List.of(key(0)), 33);
+        awaitRound();
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.PUT_IF_ABSENT && name.startsWith(Layout.MANIFESTS)) {
+                throw MemoryDestination.outage();
+            }
+        });
+        cluster.write(List.of(key(1)), 33);
+        pass(10);
+        destroy(1, 2);
+        assertThat(archive.deletions().unfinished()).isNotEmpty();
+        destination.beforeEachCall((operation, _) -> {
+            if (Set.of(Operation.PUT, Operation.PUT_IF_ABSENT, Operation.DELETE).contains(operation)) {
+                throw new ArchiveException("Read-only file system", true, null);
+            }
+        });
+        node(3).start();
+
+        repair(usual());
+
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(33);
+    }
+
+    @Test
+    void aRepairGoesRoundBackupsThatAreKnownToBeDamaged() {
+        form(3);
+        schedule();
+        node(3).cutPower();
+        pass(3);
+        cluster.load(KEYS, 10_000);
+        awaitRound();
+        damageAllData();
+        cluster.completed(cluster.startFull());
+        awaitRound();
+        assertThat(archive.verify(null, Runnable::run).problems()).isNotEmpty();
+        List<Version> before = cluster.contents();
+        destroy(1, 2);
+        node(3).start();
+
+        repair(usual());
+
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void aRepairTakesNoHistoryFromAnOlderChainThatDoesNotGiveTheNewestState() {
+        form(7);
+        schedule();
+        damageAllData();
+        long full = cluster.completed(cluster.startFull()).asOf();
+        awaitRound();
+        List<Version> before = cluster.contents();
+        destroy(5, 6, 7);
+
+        assertThat(spanOfFirstKey(repair(usual())).historyFrom()).isEqualTo(full);
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void aRepairTakesNoHistoryThroughLostWrites() {
+        form(7);
+        schedule();
+        Set<String> noted = Set.of(archive.list().getFirst().id());
+        long full = cluster.completed(cluster.startFull()).asOf();
+        awaitRound();
+        archive.noteLostWrites(noted);
+        destroy(5, 6, 7);
+
+        assertThat(spanOfFirstKey(repair(usual())).historyFrom()).isEqualTo(full);
+    }
+
+    private void damageAllData() {
+        destination.files().forEach((name, content) -> {
+            if (name.endsWith(".data")) {
+                content[content.length / 2] ^= 1;
+            }
+        });
+    }
+
+    @Test
+    void backupsWaitForARollbackThatBeganBeforeARepairEndedTheirHistory() {
+        form(7);
+        for (int i = 20; i < KEYS; i += 20) {
+            place(key(i), 1, 2, 3);
+        }
+        schedule();
+        cluster.load(KEYS, 10_000);
+        long then = cluster.completed(cluster.startFull()).asOf();
+        cluster.load(KEYS, 10);
+        cluster.set("restore.rate", "16KiB");
+        JobInfo rollback = cluster.startReplace(then, "key/001");
+        cluster.until(rollback, shown -> shown.doneBytes() > 0);
+        cluster.call(new JobCalls.PauseJob(rollback.job()));
+        pass(3);
+        destroy(5, 6);
+        repair(new RepairRanges(lost, null, null, true, false, true, false));
+
+        JobInfo full = cluster.startFull();
+        pass(10);
+        assertThat(cluster.call(new Admin.GetStatus()).warnings())
+                .anyMatch(warning -> warning.startsWith("no backup can start until job " + rollback.job()));
+        cluster.call(new JobCalls.CancelJob(rollback.job()));
+
+        cluster.completed(full);
+        awaitRound();
+        assertThat(saved()).isEqualTo(Acknowledged.withoutTimestamps(cluster.contents()));
     }
 
     /** Gives the time of a backup by hand that has a write of the first key, which the repair loses. */

@@ -35,10 +35,19 @@ public class ArchiveException extends RuntimeException {
         return retryable;
     }
 
-    /** Whether a file system is full. Java gives no error number, only Linux's words for it. */
+    /** Whether a file system is full. */
     public boolean lacksSpace() {
-        String words = String.valueOf(getMessage()).toLowerCase(Locale.ROOT);
-        return words.contains("no space left") || words.contains("quota exceeded");
+        return says("no space left") || says("quota exceeded");
+    }
+
+    /** Whether a change failed because a file system is mounted read-only. */
+    public boolean isReadOnly() {
+        return says("read-only file system");
+    }
+
+    /** Java gives no error number, only Linux's words for it. */
+    private boolean says(String words) {
+        return String.valueOf(getMessage()).toLowerCase(Locale.ROOT).contains(words);
     }
 
     /** Whether it may work later, or once an operator has mended rights or settings. If not, the collection's contents are the cause. */

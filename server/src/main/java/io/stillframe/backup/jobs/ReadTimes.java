@@ -122,12 +122,19 @@ public final class ReadTimes {
         return replacementsAt(timestamp).mapToLong(window -> window.first() - 1).reduce(timestamp, Math::min);
     }
 
-    /** The first time at which a backup can start or end, if the history before this one is gone. */
+    /**
+     * The first time at which a backup can start or end, if the history before this one is gone.
+     * The largest long while a rollback runs that began before then.
+     */
     public long firstUsable(long oldestRetained) {
         long oldest = Math.max(oldestRetained, windows.historyFrom());
         long time = oldest;
         while (historyFor(time) < oldest) {
-            time = replacementsAt(time).mapToLong(Window::last).min().orElseThrow() + 1;
+            long last = replacementsAt(time).mapToLong(Window::last).min().orElseThrow();
+            if (last == Long.MAX_VALUE) {
+                return last;
+            }
+            time = last + 1;
         }
         return time;
     }
@@ -192,7 +199,7 @@ public final class ReadTimes {
 
     private @Nullable Job restoreInTheWayAt(long asOf) {
         for (Job job : store.all()) {
-            Window window = job.holdsUpBackups() ? windowOf(job) : null;
+            Window window = isInTheWay(job) ? windowOf(job) : null;
             if (window != null && window.contains(asOf)) {
                 return job;
             }
@@ -201,7 +208,13 @@ public final class ReadTimes {
     }
 
     private List<Job> restoresInTheWay() {
-        return store.unfinished().stream().filter(Job::holdsUpBackups).toList();
+        return store.unfinished().stream().filter(this::isInTheWay).toList();
+    }
+
+    /** A backup beside a rollback reads the state before that, which a repair may not have brought back. */
+    private boolean isInTheWay(Job job) {
+        Window rollback = job.replacesBesideBackups() ? job.restoreWindow() : null;
+        return job.holdsUpBackups() || (rollback != null && rollback.first() <= windows.historyFrom());
     }
 
     private static StillframeException beforeFounding(long asOf) {

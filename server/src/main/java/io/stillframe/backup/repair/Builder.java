@@ -162,9 +162,11 @@ final class Builder {
                         : CompletableFuture.failedFuture(
                                 order.survivor() == null ? noSource(spans) : spentSurvivor(spans));
             }
-            return read(lineage -> Optional.ofNullable(
-                                    lineage.reachingBackTo(cluster.clusterId(), order.oldestRetained()))
-                            .orElseThrow(() -> noSource(spans)))
+            return read(lineage -> lineage.checked(
+                            Optional.ofNullable(lineage.reachingBackTo(cluster.clusterId(), order.oldestRetained()))
+                                    .orElseThrow(() -> noSource(spans)),
+                            cluster.clusterId(),
+                            spans))
                     .thenCompose(chain -> rehearse(chain)
                             .thenCompose(_ -> here(port.buildAnew(order.ranges())))
                             .thenCompose(site -> finish(site, load(chain, site::add))));

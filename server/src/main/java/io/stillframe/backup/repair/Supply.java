@@ -2,6 +2,7 @@ package io.stillframe.backup.repair;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
@@ -17,6 +18,7 @@ import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -143,14 +145,24 @@ record Supply(
         return notes;
     }
 
-    /** An unfinished round may hold lost writes, and a node that was only frozen would complete it when it wakes. */
+    /**
+     * An unfinished round may hold lost writes, and a node that was only frozen would complete it when it wakes.
+     * One that only lacks its entry in the log is read instead.
+     */
     private static void barRounds(Archive archive, String clusterId) {
         Predicate<String> unpublished = id -> Stream.ofNullable(RoundId.parse(id))
                 .anyMatch(round -> round.clusterId().equals(clusterId));
         try {
-            archive.deletions().unfinished().stream().filter(unpublished).forEach(archive.deletions()::discard);
-        } catch (SetupException _) {
-            // The nodes may not delete here, and that is no reason to leave keys lost.
+            List<String> unfinished = archive.deletions().unfinished();
+            Set<String> complete = Set.copyOf(archive.beyondTheLog());
+            unfinished.stream()
+                    .filter(unpublished.and(id -> !complete.contains(id)))
+                    .forEach(archive.deletions()::discard);
+        } catch (ArchiveException failure) {
+            // That the nodes may not delete here is no reason to leave keys lost.
+            if (!(failure instanceof SetupException || failure.isReadOnly())) {
+                throw failure;
+            }
         }
     }
 }
