@@ -198,12 +198,15 @@ final class NodeWindow {
         if (waitedNanos < limitNanos || waitedNanos > lastRefusalNanos(patienceNanos) || operation.isUnsettled()) {
             return false;
         }
+        boolean waitedForNode = !operation.awaitsKeys() && nowNanos - operation.readyNanos >= limitNanos;
+        if (operation.hasBusyKey && !waitedForNode) {
+            return false;
+        }
         boolean refusing = nowNanos - refusedNanos < PERIOD_NANOS || nowNanos - turnedAwayNanos < PERIOD_NANOS;
         // Only new work pushes old work out, so a large batch is left to finish.
         boolean behind = nowNanos - keptUpNanos >= limitNanos
-                && !operation.awaitsKeys()
+                && waitedForNode
                 && !operation.hasBusyKey
-                && nowNanos - operation.readyNanos >= limitNanos
                 && nowNanos - newWorkNanos < SHORT_WAIT_NANOS
                 && nowNanos - answeredNanos < stallNanos;
         if (refusing || behind) {

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
@@ -198,6 +199,22 @@ class ContendedTransactionsTest {
         cluster.eventually("every answer", () -> writes.stream().allMatch(Future::isDone));
 
         assertThat(errorsOf(writes)).isEmpty();
+    }
+
+    /** Slow links stand in for nodes that are short of CPU. */
+    @Test
+    void aLineThatOutlastsTheTimeoutGivesNoError() {
+        List<Key> keys = cluster.fill(2).stream().map(Key::of).toList();
+        cluster.nodes.forEach(node -> cluster.moveAway(node, Duration.ofMillis(15)));
+        AsyncClient gateway = ContentionScenario.gateway(cluster.nodes.getFirst());
+
+        List<CompletableFuture<Response.Written>> writes = IntStream.range(0, 900)
+                .mapToObj(_ -> gateway.write(putting(keys)))
+                .toList();
+        cluster.runFor(Duration.ofSeconds(25));
+
+        KnownIssue.expectedToFail(
+                "UNAVAILABLE", () -> assertThat(errorsOf(writes)).isEmpty());
     }
 
     private static List<ErrorCode> errorsOf(List<CompletableFuture<Response.Written>> writes) {
