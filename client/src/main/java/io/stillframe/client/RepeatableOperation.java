@@ -35,6 +35,8 @@ final class RepeatableOperation<T> extends Operation<T> {
         String notYet = " works only once every node runs 0.7.0 or later; see `stillframe status`";
         switch (request) {
             case Request.Time time when time.ofCluster() -> fail(ErrorCode.CROSSGROUP, "`run`" + notYet);
+            case Request.Attempt attempt
+            when attempt.write().needsUpgrade() -> onRefused(Response.Failure.needsUpgrade(attempt.write()));
             case Request.Load load when load.hasDeadlines() -> onRefused(Response.Failure.DEADLINES_NEED_UPGRADE);
             case Request.Scan scan when scan.isReverse() -> fail(ErrorCode.ERR, "a reverse scan" + notYet);
             case Request.Scan scan when scan.listsVersions() -> fail(ErrorCode.ERR, "a key's history" + notYet);
@@ -50,6 +52,7 @@ final class RepeatableOperation<T> extends Operation<T> {
         return !(request instanceof Request.Get
                 || request instanceof Request.Scan
                 || request instanceof Request.Time
+                || (request instanceof Request.Attempt attempt && attempt.issuedAt() == 0)
                 || request instanceof Request.Inquire);
     }
 

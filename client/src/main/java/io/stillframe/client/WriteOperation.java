@@ -13,6 +13,7 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.RpcConnection;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ final class WriteOperation<T> extends Operation<T> {
     private boolean goesAlone;
 
     private boolean retryingAlone;
-    private boolean awaitingTime;
+    private boolean asking;
     private @Nullable RpcConnection askedForTime;
 
     /**
@@ -155,6 +156,10 @@ final class WriteOperation<T> extends Operation<T> {
             onRefused(Response.Failure.needsUpgrade(write));
             return false;
         }
+        if (connection.openedBeforeUpgrade() && !dispatcher.knowsOfUpgrade && !isUnsettled() && write.needsUpgrade()) {
+            askForUpgrade();
+            return false;
+        }
         goesAlone = crossesGroups && !connection.ordersTransactions();
         if (goesAlone && follows().length > 0) {
             return false;
@@ -196,7 +201,7 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     boolean isHeldBack() {
-        if (awaitingTime || isBlocked()) {
+        if (asking || isBlocked()) {
             return true;
         }
         // It can name only writes of its own lane, so it waits while those before it are in several.
@@ -460,15 +465,36 @@ final class WriteOperation<T> extends Operation<T> {
 
     private void askForTime(RpcConnection connection, Duration pause) {
         askedForTime = connection;
-        awaitingTime = true;
+        asking = true;
         dispatcher.loop.schedule(
                 pause,
                 () -> dispatcher
                         .submit(new RepeatableOperation<>(dispatcher, new Request.Time(key), 0, Function.identity()))
                         .whenComplete((unused, unusedFailure) -> {
-                            awaitingTime = false;
+                            asking = false;
                             wake();
                         }));
+    }
+
+    /**
+     * A refusal would not settle an earlier attempt, whose leader might have heard of the upgrade first. So until one has, the
+     * write goes only as an attempt that expired long ago.
+     */
+    private void askForUpgrade() {
+        asking = true;
+        Request expired = new Request.Attempt(0, 0, 0, 0, 0, NOTHING, write);
+        dispatcher
+                .submit(new RepeatableOperation<>(dispatcher, expired, 0, Function.identity()))
+                .whenComplete((unused, failure) -> {
+                    asking = false;
+                    ErrorCode code = Futures.codeOf(requireNonNull(failure));
+                    if (code == ErrorCode.ISSUED_TOO_LONG_AGO || code == ErrorCode.OUT_OF_TIME) {
+                        dispatcher.knowsOfUpgrade = true;
+                        wake();
+                    } else if (!isFinished()) {
+                        onRefused(new Response.Failure(code, Futures.messageOf(failure)));
+                    }
+                });
     }
 
     private void queueFor(Key named) {

@@ -1,6 +1,7 @@
 package io.stillframe.rpc;
 
 import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.RangeDescriptor;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param format the version of what nodes replicate to each other: log entries and replica data
  * @param linkTo the node that a peer link is meant for, or {@link RangeDescriptor#NO_NODE} on other connections
  * @param application false for a node, even one that has no id yet, and for an operator.
+ * @param awaitsUpgrade see {@link Self#awaitsUpgrade}. It is sent only if it is true.
  */
 public record Hello(
-        Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
+        Support protocol,
+        Support format,
+        String clusterId,
+        int nodeId,
+        int linkTo,
+        long clock,
+        boolean application,
+        boolean awaitsUpgrade) {
     public static final Support PROTOCOL = new Support(2, 1);
     public static final Support FORMAT = new Support(3, 2);
 
@@ -34,8 +43,27 @@ public record Hello(
         }
     }
 
+    public Hello(
+            Support protocol,
+            Support format,
+            String clusterId,
+            int nodeId,
+            int linkTo,
+            long clock,
+            boolean application) {
+        this(protocol, format, clusterId, nodeId, linkTo, clock, application, false);
+    }
+
     public static Hello of(Self self, int linkTo) {
-        return new Hello(PROTOCOL, FORMAT, self.clusterId(), self.nodeId(), linkTo, self.now(), self == Self.CLIENT);
+        return new Hello(
+                PROTOCOL,
+                FORMAT,
+                self.clusterId(),
+                self.nodeId(),
+                linkTo,
+                self.now(),
+                self == Self.CLIENT,
+                self.awaitsUpgrade());
     }
 
     /** Reads the other end's first frame. Throws, with that end's reason, if it is a refusal. */
@@ -49,7 +77,7 @@ public record Hello(
     }
 
     public byte[] toFrame() {
-        return FrameKind.HELLO
+        ByteWriter out = FrameKind.HELLO
                 .start(64)
                 .writeVarint(protocol.version)
                 .writeVarint(protocol.oldest)
@@ -59,8 +87,8 @@ public record Hello(
                 .writeVarint(nodeId)
                 .writeVarint(linkTo)
                 .writeLong(clock)
-                .writeBoolean(application)
-                .toBytes();
+                .writeBoolean(application);
+        return (awaitsUpgrade ? out.writeBoolean(true) : out).toBytes();
     }
 
     /** Whether that end runs 0.6.0 or earlier, and so cannot read a version with a deadline or a new kind of job. */
@@ -118,7 +146,15 @@ public record Hello(
         int linkTo = in.readInt();
         long clock = in.readLong();
         return in.hasMore()
-                ? new Hello(protocol, format, clusterId, nodeId, linkTo, clock, in.readBoolean())
+                ? new Hello(
+                        protocol,
+                        format,
+                        clusterId,
+                        nodeId,
+                        linkTo,
+                        clock,
+                        in.readBoolean(),
+                        in.hasMore() && in.readBoolean())
                 : new Hello(protocol, FORMAT_BEFORE_V06, clusterId, nodeId, linkTo, clock, true);
     }
 

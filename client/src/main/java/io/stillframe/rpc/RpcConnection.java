@@ -72,6 +72,7 @@ public final class RpcConnection {
     private boolean greeted;
     private int nodeFormat;
     private int nodeProtocol;
+    private boolean openedBeforeUpgrade;
     private int nodeId = RangeDescriptor.NO_NODE;
     private boolean ticking;
     private long lastId;
@@ -109,6 +110,11 @@ public final class RpcConnection {
     /** Whether a write across groups may be in flight together with those that it follows, or that follow it. */
     public boolean ordersTransactions() {
         return nodeProtocol >= PROTOCOL_WITH_ORDERED_TRANSACTIONS;
+    }
+
+    /** Whether its node's hello showed that some node ran 0.6.0. */
+    public boolean openedBeforeUpgrade() {
+        return openedBeforeUpgrade;
     }
 
     public State state() {
@@ -261,6 +267,7 @@ public final class RpcConnection {
         hear(node.clock());
         nodeId = node.nodeId();
         nodeFormat = node.format().version();
+        openedBeforeUpgrade = node.awaitsUpgrade() || node.isBeforeV07();
         nodeProtocol = node.protocol().version();
         greeted = true;
     }

@@ -39,6 +39,11 @@ public interface Self {
     /** Cluster time on this node. */
     long now();
 
+    /** Whether this node has been told that some node still runs 0.6.0. */
+    default boolean awaitsUpgrade() {
+        return false;
+    }
+
     /** By how much that time has been set back, in all. */
     default long lostNanos() {
         return 0;

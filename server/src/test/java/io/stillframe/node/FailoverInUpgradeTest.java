@@ -3,7 +3,6 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ErrorCode;
@@ -33,6 +32,17 @@ class FailoverInUpgradeTest {
         ErrorCode code = Futures.codeOf(
                 catchThrowable(() -> cluster.result(cluster.client().write(write))));
 
-        KnownIssue.expectedToFail("UNKNOWN", () -> assertThat(code).isEqualTo(ErrorCode.CROSSGROUP));
+        assertThat(code).isEqualTo(ErrorCode.CROSSGROUP);
+
+        cluster.runFor(Duration.ofMinutes(1));
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.call(new Admin.MoveLease(Key.of("a"), 1));
+        assertThat(cluster.result(cluster.client().write(write)).applied())
+                .as("the same write after the upgrade")
+                .isTrue();
     }
 }
