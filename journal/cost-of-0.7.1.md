@@ -52,8 +52,17 @@ bench/transfers --keys 200000 --traffic pay,skewed --warm-up 15 --seconds 6
 | Skewed, median ms | 22, 23, 23 | 283, 283, 283 |
 | Skewed, p99 ms | 1,327, 672, 709 | 631, 635, 623 |
 
-Skewed transfers lost half to two thirds of their rate. Two fixes could cause that, and they were not timed apart: a client's
-[guarded debits take turns](bugs/guarded-debit-overtakes-an-earlier-write.md), and a sender keeps [only two transactions in flight for a held key](waiting-for-keys.md).
+Skewed transfers lost half to two thirds of their rate. The cause is that a client's [guarded debits take turns](bugs/guarded-debit-overtakes-an-earlier-write.md).
+That stays: of two debits that a balance does not both cover, the first must win. [The lines for held keys](waiting-for-keys.md) do not apply to increments.
+
+Each was switched off in turn, in one run on a busy machine with one core a node. By then debits of an anchor could [follow each other in flight](following-a-transaction.md).
+
+| Skewed transfers | A second | Median, ms | p99, ms | Errors in the last 10 s |
+|---|--:|--:|--:|--:|
+| With the fixes | 2,392 | 1,196 | 2,621 | 0 |
+| Without the lines | 1,729 | 1,597 | 3,326 | 0 |
+| Without the order of guards | 3,347 | 367 | 4,391 | 3,856 |
+| 0.7.0 | 3,789 | 225 | 5,898 | 6,617 |
 
 ## Not measured
 

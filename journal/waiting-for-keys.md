@@ -35,6 +35,9 @@ Each row is 900 callers on six accounts for ten simulated seconds, with 30 ms be
 it. A connection has only one at a time on a key, so their number is bounded. Prepares of busy keys never wait for room, since those in flight
 may be waiting for them. Java clients keep their windows, since their callers need not wait for answers.
 
+At first one refusal still ended all that had waited 2 s in a line. Seed 112 of `contention` showed that, after a send on a connection that had just broken.
+Now only the wait since their keys were free counts.
+
 ## Wide transactions
 
 After a conflict a try takes its ranges in key order, so that it may wait. One at a time, 4,000 ranges

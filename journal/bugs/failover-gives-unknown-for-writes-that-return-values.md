@@ -14,4 +14,7 @@ the versions just before that timestamp (`LostReplies`). Nothing in the log chan
 **Still open.** If `history.retention` is shorter than the failover, those versions may be gone, and the answer is still
 `UNKNOWN`. The write is applied once all the same. `RetryTest` has that as a known issue.
 
+**Tried.** Keeping 30 s of history whatever the setting. That only ignores the setting: two tests of `ProtectionTest` then failed, as they need
+history to go when they say. It would not help after a longer outage either. Reading below the threshold is unsafe, since a copied replica lacks those versions.
+
 **Cost.** One thread a node, which reads the write's keys again for such a retry.

@@ -12,4 +12,6 @@ metadata leader still passes it on, since it may be a new node of an upgraded cl
 
 **Test.** `UpgradeGateTest.aRedisWriteThatNeedsTheUpgradeIsRefusedAtOnceEvenIfItsLeaderFails`.
 
-**What stays.** A Java client of 0.7.0 can meet the same, if it uses new kinds of write before the last node is upgraded.
+**Java clients** met the same. Now a node says in its hello that it awaits the upgrade. A client that has heard this first sends such a write as an attempt that
+expired long ago. That cannot land, and its refusal tells whether the upgrade has ended. It costs one round trip, until the first such answer.
+Clients and nodes of 0.7.0 behave as before. The test is `FailoverInUpgradeTest`.
