@@ -19,12 +19,23 @@ and the two after it.
 
 **Cost.** Pruning also reads the older full and the incrementals since, so over twice the bytes, and hashes both sides. Such a task reserves 16 MiB on a node, not 3.
 
-**Left.** If an *incremental* lacks such a version, the merge equals its inputs and is still proved. Those moments are as wrong without the merge, and pruning
+**Open.** If an *incremental* lacks such a version, the merge equals its inputs and is still proved. Those moments are as wrong without the merge, and pruning
 takes no right copy of them. `MergingScheduleTest.aFullThatLacksAVersionIsNotProvedThoughItsKeyHasBeenOverwrittenSince` is still expected to fail.
-Only the cluster has that version, and only until it collects it. None of these options was built:
+Only the cluster has that version, and only until it collects it.
+
+**An attempt that failed.** We built a pass that samples at the merged full's own moment, with the cluster holding that history, and ran it in the simulator.
+
+| Case | Result |
+|---|---|
+| The missing version was live at the full's moment, as in that test | Caught |
+| It had been overwritten before that moment | Still proved, and its own moment restored wrongly. On a key that changes often, that is nearly every version |
+| A restore ran at the full's moment | Its keys can never be compared at that moment, so the pass did not end, and `aRestoreBesideTheProofRaisesNoAlarm` failed |
+
+The last could be mended, but not the second: no hash of a state shows a version that is no longer in it. The hold would also last for a pass, which is a month at 40 TB. So it was taken out.
+A whole fix must compare every version of each incremental with the cluster, before that history goes. An export's second reading does so up to the writing of the file, and the test plants its error after that.
+These options were not built:
 
 | Option | Why it lost |
 |---|---|
 | A fingerprint of the cluster at each merged full's moment | The nodes would read every key for every full, which merging promises to spare them. `--fingerprint` with `backup verify` does this |
-| The pass reads at the full's moment | The cluster would hold a pass's history: a month at 40 TB |
 | Pruning on the comparison alone, which would come sooner | An incremental's error in a live key would then cost the last right state, before any pass could find it |

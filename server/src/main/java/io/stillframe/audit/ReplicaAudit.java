@@ -24,8 +24,10 @@ import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -45,6 +47,10 @@ public final class ReplicaAudit implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaAudit.class);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /** How long a sample waits for a voter that its majority can do without. */
+    private static final Duration PATIENCE_FOR_SAMPLE = Duration.ofSeconds(1);
+
     private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
     private static final int PAGE_BYTES = 1 << 20;
 
@@ -73,6 +79,9 @@ public final class ReplicaAudit implements AutoCloseable {
     private final RandomGenerator random;
     private final FirstComparison firstComparison;
     private final Sampling sampling;
+
+    /** The nodes that have yet to answer for a sample. */
+    private final Set<Integer> behind = new HashSet<>();
 
     /** Null while a step is under way. */
     private Loop.@Nullable Timer pause;
@@ -175,7 +184,7 @@ public final class ReplicaAudit implements AutoCloseable {
         RangeDescriptor range = requireNonNull(ledRange(asked.start(), leases));
         Span span = asked.intersect(range.span());
         long asOf = sampling.timeFor(span.start(), leases.timestamp());
-        return Futures.attempt(() -> compare(range, span, asOf, PAGE_BYTES))
+        return Futures.attempt(() -> compareWithMajority(range, span, asOf))
                 .whenComplete((page, failure) -> {
                     if (failure == null && !page.differs() && !page.right().isEmpty()) {
                         sampling.add(new Sample(
@@ -254,6 +263,34 @@ public final class ReplicaAudit implements AutoCloseable {
                                     .exceptionally(_ -> null))
                             .toList())
                     .thenApply(_ -> requireTrue(new ComparedPage(range, own.span(), asOf, hashes, own.scannedBytes())));
+        });
+    }
+
+    /**
+     * The same at the pace of a majority, since pruning waits for the samples. A voter that is behind misses some pages. If its
+     * late answer differs, the walk goes there next.
+     */
+    private CompletableFuture<ComparedPage> compareWithMajority(RangeDescriptor range, Span span, long asOf) {
+        return hasher.firstPart(span, asOf, PAGE_BYTES).thenCompose(own -> {
+            Map<Integer, StateHash> hashes = new TreeMap<>(Map.of(cluster.nodeId(), own.hash()));
+            Supplier<ComparedPage> soFar =
+                    () -> new ComparedPage(range, own.span(), asOf, new TreeMap<>(hashes), own.scannedBytes());
+            CompletableFuture<Boolean> agreed = new CompletableFuture<>();
+            CompletableFuture<?> all = Futures.all(range.voters().stream()
+                    .filter(voter -> voter != cluster.nodeId() && behind.add(voter))
+                    .map(voter -> cluster.call(voter, new HashSpan(own.span(), asOf), TIMEOUT)
+                            .thenAccept(hash -> {
+                                hashes.put(voter, hash);
+                                wanted = agreed.isDone() && !hash.equals(own.hash()) ? span.start() : wanted;
+                                if (!soFar.get().right().isEmpty()) {
+                                    agreed.complete(true);
+                                }
+                            })
+                            .handle((_, _) -> behind.remove(voter)))
+                    .toList());
+            return CompletableFuture.anyOf(
+                            all, agreed.thenCompose(_ -> Futures.delay(cluster.loop(), PATIENCE_FOR_SAMPLE)))
+                    .thenApply(_ -> requireTrue(soFar.get()));
         });
     }
 

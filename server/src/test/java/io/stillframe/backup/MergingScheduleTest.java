@@ -143,6 +143,23 @@ class MergingScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void aPassDoesNotWaitOnEveryPageForAVoterThatIsSilent() {
+        cluster.set("placement.balance", "off");
+        cluster.call(new Admin.ListRanges())
+                .ranges()
+                .forEach(range -> cluster.call(new Admin.MoveLease(
+                        range.start().next(), cluster.nodes.getFirst().id())));
+        schedule(Duration.ZERO);
+        cluster.nodes.getLast().hang("audit");
+        writeUntil(() -> !merged().isEmpty());
+
+        pass(25);
+
+        assertThat(outside.merges().proofs().isTrusted(merged().getFirst().id()))
+                .isTrue();
+    }
+
+    @Test
     void nothingIsPrunedWhileOneSpanCannotBeCompared() {
         schedule(Duration.ofSeconds(30));
         String first = awaitBackup(BackupSummary::startsChain).id();

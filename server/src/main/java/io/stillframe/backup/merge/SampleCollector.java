@@ -8,8 +8,10 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Tells each leaseholder which of its spans the proofs want, and brings them its samples. Without proofs it sends nothing. */
@@ -23,7 +25,9 @@ public final class SampleCollector {
 
     private final Term term;
     private long dueAtNanos;
-    private int calls;
+
+    /** The nodes that have yet to answer. They hold up no other. */
+    private final Set<Integer> asked = new HashSet<>();
 
     public SampleCollector(Term term) {
         this.term = term;
@@ -32,7 +36,7 @@ public final class SampleCollector {
 
     public void collectIfDue(List<ChainProof> proofs) {
         long nowNanos = term.cluster().loop().nanoTime();
-        if (calls > 0 || nowNanos - dueAtNanos < 0) {
+        if (nowNanos - dueAtNanos < 0) {
             return;
         }
         Map<Integer, List<Span>> byNode = new TreeMap<>();
@@ -50,11 +54,12 @@ public final class SampleCollector {
         dueAtNanos = nowNanos + PERIOD.toNanos() * (1 + ranges / RANGES_PER_PERIOD);
         long notBefore = proofs.stream().mapToLong(ChainProof::wantedFrom).max().orElse(0);
         byNode.remove(RangeDescriptor.NO_NODE);
-        calls = byNode.size();
+        byNode.keySet().removeAll(asked);
+        asked.addAll(byNode.keySet());
         byNode.forEach((node, spans) -> term.cluster()
                 .call(node, new Sampling.Collect(spans, notBefore), TIMEOUT)
                 .whenComplete((collected, failure) -> {
-                    calls--;
+                    asked.remove(node);
                     if (failure == null) {
                         proofs.forEach(proof -> collected.samples().forEach(proof::offer));
                     }
