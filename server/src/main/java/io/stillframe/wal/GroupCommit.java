@@ -13,11 +13,8 @@ import java.util.function.BooleanSupplier;
  */
 final class GroupCommit {
 
-    /**
-     * Damage to the very last batch looks like a torn write, so a log that falls idle ends with a batch without changes. One bad
-     * sector can take both, so that batch's location also goes into {@link SyncedEnd}. A busy log notes one as often.
-     */
-    private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
+    /** So long after a change at most, the log stores the parity that covers it. */
+    private static final Duration PARITY_DELAY = Duration.ofSeconds(1);
 
     private final Loop loop;
     private final Loop strand;
@@ -38,10 +35,9 @@ final class GroupCommit {
     private BooleanSupplier mayKeepParity = () -> false;
     private boolean keepsParity;
     private boolean headerWanted;
-    private boolean recordingEnd;
     private boolean busy;
-    private boolean confirmationScheduled;
-    private boolean confirmationDue;
+    private boolean parityScheduled;
+    private boolean parityDue;
 
     /** Hears of each batch. */
     interface Listener {
@@ -110,10 +106,6 @@ final class GroupCommit {
         }
     }
 
-    synchronized void setRecordingEnd(boolean recording) {
-        recordingEnd = recording;
-    }
-
     synchronized void keepParityOnce(BooleanSupplier allowed) {
         mayKeepParity = allowed;
     }
@@ -142,22 +134,24 @@ final class GroupCommit {
             waiting = new ArrayList<>();
             listener.beforeBatch();
             if (hasRecords()) {
-                scheduleConfirmation();
+                scheduleParity();
             }
-            if (hasRecords() || headerWanted) {
+            boolean needed = hasRecords() || headerWanted;
+            if (needed || parityDue) {
                 headerWanted = false;
-                if (confirmationDue) {
+                if (parityDue) {
                     parity.endStretch();
                 }
                 parity.takeFinished(this::add);
-                write(callbacks);
+                write(callbacks, needed);
                 return;
             }
         }
         finish(callbacks);
     }
 
-    private void write(List<Runnable> callbacks) {
+    /** A batch that holds only parity is not needed, so its loss is no damage. */
+    private void write(List<Runnable> callbacks, boolean needed) {
         List<LogRecord> records = pending;
         int bytes = pendingBytes;
         long location = pendingLocation;
@@ -167,9 +161,7 @@ final class GroupCommit {
         pendingBytes = BatchHeader.BYTES;
         pendingLocation += bytes;
         long end = pendingLocation;
-        boolean recordEnd = recordingEnd;
-        boolean recordStart = confirmationDue;
-        confirmationDue = false;
+        parityDue = false;
         keepsParity = keepsParity || mayKeepParity.getAsBoolean();
         boolean summed = keepsParity;
         LogSegment segment = segments.forBatch(location, bytes);
@@ -179,9 +171,9 @@ final class GroupCommit {
             if (summed) {
                 parity.add(segment, location, batch);
             }
-            if (recordEnd) {
+            if (needed) {
                 syncedEnd.enclose(location, end);
-            } else if (recordStart) {
+            } else {
                 syncedEnd.moveTo(location);
             }
             return () -> onWritten(batchChanges, callbacks);
@@ -207,17 +199,16 @@ final class GroupCommit {
         }
     }
 
-    private void scheduleConfirmation() {
-        if (!confirmationScheduled) {
-            confirmationScheduled = true;
-            strand.schedule(CONFIRMATION_DELAY, this::confirm);
+    private void scheduleParity() {
+        if (!parityScheduled) {
+            parityScheduled = true;
+            strand.schedule(PARITY_DELAY, this::storeParity);
         }
     }
 
-    private synchronized void confirm() {
-        confirmationScheduled = false;
-        confirmationDue = true;
-        headerWanted = true;
+    private synchronized void storeParity() {
+        parityScheduled = false;
+        parityDue = true;
         syncOnStrand(() -> {});
     }
 }

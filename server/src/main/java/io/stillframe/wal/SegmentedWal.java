@@ -148,11 +148,6 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     }
 
     @Override
-    public void setOnlyCopy(boolean onlyCopy) {
-        commits.setRecordingEnd(onlyCopy);
-    }
-
-    @Override
     public void keepParityOnce(BooleanSupplier allowed) {
         commits.keepParityOnce(allowed);
     }

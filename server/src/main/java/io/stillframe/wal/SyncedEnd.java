@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 
 /**
  * A file that says how far the log was synced. A log whose end was wiped looks like one whose last write was torn, and
- * where no peer has the entries, only this tells them apart. Each move costs a sync.
+ * only this tells them apart. Each move costs a sync.
  *
  * <p>Its two notes are written in turn, each after a batch is on disk. So a crash can tear only one, and then the log
  * goes on beyond the other. Anything else is damage.
@@ -21,8 +21,8 @@ final class SyncedEnd {
     private static final int BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
     private static final long UNREADABLE = -1;
 
-    /** In a sector of its own. Up to release 0.7.0, the file has only the first note. */
-    private static final int SECOND_OFFSET = 512;
+    /** In a sector of its own, also on a disk with large ones. Up to release 0.7.0, the file has only the first note. */
+    private static final int SECOND_OFFSET = ParitySums.SECTOR_BYTES;
 
     private final LogDirectory.File file;
     private int nextOffset;

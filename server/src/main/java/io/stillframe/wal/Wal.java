@@ -85,9 +85,6 @@ public interface Wal extends AutoCloseable {
     /** Whether getting past that damage also left this {@linkplain DamagedLogException#location location} behind. */
     boolean hasSkipped(long location);
 
-    /** While set, the log also records its end elsewhere before each callback, so that its loss is always noticed. */
-    void setOnlyCopy(boolean onlyCopy);
-
     /** How many changes to range logs are on disk, over the node's whole life. Witness notes do not count. */
     long durablePosition();
 

@@ -78,6 +78,8 @@ class NotedLogDamageTest {
         Wal log = start();
         append(log, 2);
         haltOnReading(log, 2);
+        // Release 0.7.0 leaves no note of its last batch.
+        Files.delete(root.resolve("data/log/synced-to"));
 
         assertThatThrownBy(this::start).isInstanceOf(DamagedLogException.class);
         assertThat(directory.notedDamage()).isNotNull();

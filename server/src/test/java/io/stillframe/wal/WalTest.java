@@ -45,8 +45,9 @@ class WalTest {
             append(3, 100);
             wal.log(3).releaseThrough(i + 1);
         }
-        assertThat(folder.files().values().stream().mapToInt(SimFile::size).sum())
-                .isLessThan(24_000);
+        assertThat(folder.files().values().stream().mapToInt(SimFile::size).sum()
+                        - folder.files().get("synced-to").size())
+                .isLessThan(23_400);
 
         reopen();
         RaftLog idle = wal.log(1);
@@ -185,9 +186,8 @@ class WalTest {
     }
 
     @Test
-    void theOnlyCopyOfALogNoticesTheLossOfEachBatchOnceItIsAcknowledged() throws IOException {
+    void aLogNoticesTheLossOfEachBatchOnceItIsAcknowledged() throws IOException {
         open(folder.mount(), SMALL);
-        wal.setOnlyCopy(true);
         for (int i = 0; i < 30; i++) {
             SimFolder before = folder.copy();
             append(1, 100);
@@ -201,7 +201,6 @@ class WalTest {
     @ValueSource(strings = {"deleted", "emptied", "wiped", "newest note wiped"})
     void aLostEndIsNoticedThoughItsNoteIsLostToo(String fate) throws IOException {
         open(folder.mount(), SMALL);
-        wal.setOnlyCopy(true);
         for (int i = 0; i < 4; i++) {
             SimFolder before = folder.copy();
             append(1, 100);
@@ -225,7 +224,6 @@ class WalTest {
     @ValueSource(ints = {1, 2, 3})
     void aNoteThatIsTornAsItIsWrittenIsNoDamage(int batches) throws IOException {
         open(folder.mount(), SMALL);
-        wal.setOnlyCopy(true);
         for (int i = 0; i < batches; i++) {
             append(1, 100);
         }
@@ -240,7 +238,6 @@ class WalTest {
     @Test
     void anOperatorCanExcuseLostNotesForOneStart() throws IOException {
         open(folder.mount(), SMALL);
-        wal.setOnlyCopy(true);
         SimFolder shorter = folder.copy();
         append(1, 100);
         process.kill();
@@ -279,7 +276,7 @@ class WalTest {
 
     private static void wipeNote(SimFolder in, int turn) throws IOException {
         LogDirectory.File file = in.mount().open("synced-to");
-        file.write(turn % 2 * 512L, ByteBuffer.allocate(16));
+        file.write(turn % 2 * 4096L, ByteBuffer.allocate(4096));
         file.sync();
     }
 

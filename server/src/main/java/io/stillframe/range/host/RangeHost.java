@@ -76,7 +76,6 @@ public final class RangeHost implements Ranges, AutoCloseable {
     private final Integrity integrity;
     private final List<Loop.Timer> timers = new ArrayList<>();
     private volatile boolean diskHangs;
-    private boolean soleVoter = true;
 
     private RangeHost(NodeParts shared, LoopParts parts) {
         this.shared = shared;
@@ -146,11 +145,6 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     private void tick() {
-        // Only a repair takes a range that has had several voters back to one.
-        soleVoter = (parts.repairs.takeRefounded() || soleVoter)
-                && replicas.all().stream()
-                        .anyMatch(replica -> replica.descriptor().voters().size() == 1);
-        shared.services.wal().setOnlyCopy(soleVoter);
         diskHangs = !shared.services.health().isHealthy();
         shared.services.liveness().tick();
         parts.confirmations.tick();

@@ -37,7 +37,6 @@ public final class LocalRepairs implements RepairPort {
     private final Workshop shop;
     private final ReplicaTable replicas;
     private final ReadThroughs readThroughs;
-    private boolean refounded;
 
     public LocalRepairs(Workshop shop) {
         this.shop = shop;
@@ -243,16 +242,8 @@ public final class LocalRepairs implements RepairPort {
                     former,
                     () -> loggedRows(former)
                             .thenCompose(tail -> shop.read(() -> amended(tail, amend)))
-                            .thenCompose(rows -> shop.succeed(former, List.of(heir), List.of(), rows))
-                            .thenRun(() -> refounded = true));
+                            .thenCompose(rows -> shop.succeed(former, List.of(heir), List.of(), rows)));
         });
-    }
-
-    /** Whether this node has become the metadata group's only voter since the last call. For the range loop. */
-    public boolean takeRefounded() {
-        boolean was = refounded;
-        refounded = false;
-        return was;
     }
 
     private CompletableFuture<List<Version>> loggedRows(Replica group) {

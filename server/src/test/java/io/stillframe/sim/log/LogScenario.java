@@ -76,7 +76,6 @@ public final class LogScenario {
             if (checkpoints && random.nextBoolean()) {
                 damageAndGoOn();
             }
-            wal.setOnlyCopy(life % 3 == 1);
             wal.keepParityOnce(() -> ranges % 2 == 0);
             folder.cutPowerAfter(random.nextInt(300));
             maybeFailSync(40);
