@@ -13,7 +13,7 @@
 | Lettuce 7.9.0 | 2 | Was overwritten |
 | ioredis 6.2.0 | 2 | Was overwritten |
 | redis-py 8.1.0 | 2 (version 4.3.4: 1, and an error) | Not tried |
-| node-redis 6.4.0 | 1, and an error | Was kept, with an error |
+| node-redis 6.4.0 | 1, and an error | Was kept, with an error. [A cut just before `EXEC`](node-redis-runs-exec-without-its-watch-at-a-restart.md) overwrites it |
 | Jedis 8.0.2 | 1, and an error | Not tried |
 
 **Why no server can fix it.** Lettuce greets on the second connection with the same words as on the first: its name and version, and

@@ -9,6 +9,7 @@ import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanIterator;
 import io.lettuce.core.SetArgs;
 import io.lettuce.core.api.sync.RedisCommands;
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.TestTools;
 import io.stillframe.cli.Launcher;
 import io.stillframe.cli.ProcessCluster;
@@ -146,10 +147,21 @@ class RedisClientsTest {
     @ParameterizedTest
     @ValueSource(strings = {"node-redis.cjs", "ioredis.cjs"})
     void nodeClientsWork(String script) {
-        Path modules = TestTools.requireFile(TestTools.REPOSITORY.resolve(".tools/npm/node_modules"));
-        Launcher node = new Launcher(SCRIPTS, Map.of("NODE_PATH", modules.toString())).of(TestTools.require("node"));
+        assertThat(node().run(script, cluster.resp(2)).output()).isEqualTo("done\n");
+    }
 
-        assertThat(node.run(script, cluster.resp(2)).output()).isEqualTo("done\n");
+    @Test
+    void nodeRedisRunsNoExecWithoutItsWatchWhenItsConnectionBreaks() {
+        String change = node().run("node-redis-cut.cjs", cluster.resp(2), "{}").output();
+
+        KnownIssue.expectedToFail("overwritten", () -> assertThat(change).isEqualTo("kept\n"));
+    }
+
+    @Test
+    void nodeRedisRunsNoneWithTheSettingThatTheManualGives() {
+        assertThat(node().run("node-redis-cut.cjs", cluster.resp(2), "{\"disableOfflineQueue\": true}")
+                        .output())
+                .isEqualTo("kept\n");
     }
 
     @Test
@@ -167,6 +179,11 @@ class RedisClientsTest {
             transaction.incr("{jedis}n");
             return transaction.exec();
         }
+    }
+
+    private static Launcher node() {
+        Path modules = TestTools.requireFile(TestTools.REPOSITORY.resolve(".tools/npm/node_modules"));
+        return new Launcher(SCRIPTS, Map.of("NODE_PATH", modules.toString())).of(TestTools.require("node"));
     }
 
     private static int port(int node) {

@@ -18,6 +18,7 @@ import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Loop;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -107,19 +108,22 @@ public final class Gateway implements AutoCloseable {
         return state.connections();
     }
 
-    /** Takes no more connections or commands. Completes once those that were started have been answered. */
-    public CompletableFuture<Void> finish() {
+    /**
+     * Takes no more connections, and commands only from those that have begun a transaction, until it ends. Completes once
+     * all that were started have been answered. Each connection gets at most these times for the two stages.
+     */
+    public CompletableFuture<Void> finish(Duration forTransaction, Duration forReplies) {
         finishing = true;
         return CompletableFuture.allOf(channels.stream()
                 .map(channel -> CompletableFuture.completedFuture(channel)
-                        .thenComposeAsync(Gateway::finish, channel.eventLoop()))
+                        .thenComposeAsync(_ -> finish(channel, forTransaction, forReplies), channel.eventLoop()))
                 .toArray(CompletableFuture[]::new));
     }
 
-    private static CompletableFuture<Void> finish(Channel channel) {
+    private static CompletableFuture<Void> finish(Channel channel, Duration forTransaction, Duration forReplies) {
         RedisConnection connection = channel.pipeline().get(RedisConnection.class);
         if (connection != null) {
-            return connection.finish();
+            return connection.finish(forTransaction, forReplies);
         }
         channel.close();
         return CompletableFuture.allOf();

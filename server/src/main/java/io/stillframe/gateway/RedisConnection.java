@@ -9,6 +9,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.stillframe.rpc.server.RequestWatcher;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -30,6 +31,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     /** A stall is counted in checks, so the hot path reads no clock. */
     private static final int CHECKS_PER_STALL_TIMEOUT = 4;
 
+    /** The stages of a graceful stop: no more commands are taken, and then all that were have been answered. */
+    private record Stop(CompletableFuture<Void> tookLast, CompletableFuture<Void> answered) {}
+
     private final Channel channel;
     private final ConnectionMemory memory;
     private final RedisSession session;
@@ -46,8 +50,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private boolean pumpScheduled;
     private boolean inputEnded;
 
-    /** Set once the node is stopping, and completed when all that was started has been answered. */
-    private @Nullable CompletableFuture<Void> finished;
+    /** Set once the node is stopping. */
+    private @Nullable Stop stop;
 
     private int checksWithoutRequest;
     private int checksWithoutSend;
@@ -94,9 +98,6 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (finished != null) {
-            finished.complete(null);
-        }
         stallChecks.cancel(false);
         scheduler.close();
         session.giveUpTransaction();
@@ -110,16 +111,26 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    /** Starts no more commands, and answers the others. So a client that sends its unanswered ones again repeats none. */
-    CompletableFuture<Void> finish() {
-        CompletableFuture<Void> answered = new CompletableFuture<>();
-        finished = answered;
+    /**
+     * Lets a transaction end, then starts no more commands, and answers the others. So a library that moves its
+     * unanswered commands to a new connection repeats none, and parts none from its WATCH or MULTI.
+     */
+    CompletableFuture<Void> finish(Duration forTransaction, Duration forReplies) {
+        Stop begun = new Stop(new CompletableFuture<>(), new CompletableFuture<>());
+        stop = begun;
+        channel.closeFuture().addListener(_ -> {
+            begun.tookLast.complete(null);
+            begun.answered.complete(null);
+        });
         pump();
-        return channel.isActive() ? answered : CompletableFuture.allOf();
+        return begun.tookLast
+                .completeOnTimeout(null, forTransaction.toNanos(), TimeUnit.NANOSECONDS)
+                .thenRunAsync(this::pump, channel.eventLoop())
+                .thenCompose(_ -> begun.answered.copy().orTimeout(forReplies.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     private boolean takesCommands() {
-        return !session.hasEnded() && finished == null;
+        return !session.hasEnded() && (stop == null || (session.isInTransaction() && !stop.tookLast.isDone()));
     }
 
     /** Closing with input unread would send a reset, at which clients drop the replies that they have yet to read. */
@@ -136,6 +147,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         sendReplies();
         startRequests();
         reportHeldBytes();
+        if (stop != null && !takesCommands()) {
+            stop.tookLast.complete(null);
+        }
         if (!unparsed.isEmpty() || !replies.isEmpty() || unsentBytes > 0) {
             return;
         }
@@ -144,7 +158,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         }
         if (session.hasEnded() || inputEnded) {
             channel.close();
-        } else if (finished != null && finished.complete(null)) {
+        } else if (stop != null && !takesCommands() && stop.answered.complete(null)) {
             endOutput();
         }
     }

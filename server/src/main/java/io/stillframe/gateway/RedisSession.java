@@ -50,6 +50,11 @@ final class RedisSession {
         return ended;
     }
 
+    /** Whether the next commands would mean something else on a new connection. */
+    boolean isInTransaction() {
+        return transaction.isUnderWay();
+    }
+
     Pass pass() {
         return pass;
     }

@@ -49,6 +49,11 @@ final class Transaction {
         return open;
     }
 
+    /** Whether it has begun, with WATCH or MULTI. One that was given up counts, since its client does not know. */
+    boolean isUnderWay() {
+        return open || lostAWatch || !watches.isEmpty();
+    }
+
     void open() {
         open = true;
     }

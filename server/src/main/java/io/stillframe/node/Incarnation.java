@@ -36,8 +36,11 @@ final class Incarnation {
     private static final int HALT_EXIT_STATUS = 1;
     private static final long HAND_OVER_SECONDS_MAX = 10;
 
+    /** For a Redis client to get from WATCH or MULTI to EXEC. */
+    private static final Duration TRANSACTION_MAX = Duration.ofSeconds(5);
+
     /** For the Redis commands under way. It is enough for a failover. */
-    private static final long FINISH_SECONDS_MAX = 3;
+    private static final Duration FINISH_MAX = Duration.ofSeconds(3);
 
     /** Time for clients to be redirected to the new leaseholders, and for answers on their way to get out. */
     private static final Duration LINGER = Duration.ofMillis(200);
@@ -125,7 +128,7 @@ final class Incarnation {
         node.handOver()
                 .orTimeout(HAND_OVER_SECONDS_MAX, TimeUnit.SECONDS)
                 .exceptionally(_ -> null)
-                .thenCompose(_ -> gateway.finish().orTimeout(FINISH_SECONDS_MAX, TimeUnit.SECONDS))
+                .thenCompose(_ -> gateway.finish(TRANSACTION_MAX, FINISH_MAX))
                 .handleAsync((_, failure) -> failure == null, lingering)
                 .join();
     }

@@ -10,6 +10,7 @@ import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,11 +18,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of a connection's commands when its client closes it or its sending half, or its node stops. */
 @Timeout(120)
 class ClosingTest {
     private static final Duration DELAY = Duration.ofSeconds(2);
+    private static final Duration FOR_EVER = Duration.ofHours(1);
 
     private final NodeMemory memory = new NodeMemory(1L << 30);
     private final GatewayLimits limits = new GatewayLimits(10, memory, Duration.ofMinutes(1));
@@ -200,7 +204,7 @@ class ClosingTest {
                 RawClient client = server.connect()) {
             client.send("INCR a\r\nINCR b\r\n");
             GatewayTest.await(() -> backend.calls.get() == 2);
-            CompletableFuture<Void> finished = server.gateway.finish();
+            CompletableFuture<Void> finished = server.gateway.finish(FOR_EVER, FOR_EVER);
             Thread.sleep(DELAY);
             client.send("INCR c\r\n");
             assertThat(finished).isNotDone();
@@ -211,6 +215,71 @@ class ClosingTest {
             assertThat(client.isClosedByServer()).isTrue();
             finished.join();
             assertThat(backend.calls).hasValue(2);
+        }
+    }
+
+    /** A library would send the rest on a new connection, where nothing guards it or holds it together. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "WATCH a       | GET a,MULTI,SET a 1,EXEC | $-1,+OK,+QUEUED,*[+OK]",
+                "WATCH a,DEL b | UNWATCH                  | +OK",
+                "WATCH         | MULTI,SET a 1,EXEC       | +OK,+QUEUED,*-1",
+                "MULTI         | INCR a,EXEC              | +QUEUED,*[:1]",
+                "MULTI,NOSUCH  | INCR a,DISCARD           | +QUEUED,+OK"
+            })
+    void aNodeThatStopsLetsATransactionEndAndStartsNothingAfterIt(String before, String after, String replies)
+            throws Exception {
+        try (TestGateway server = new TestGateway();
+                RawClient client = server.connect()) {
+            for (String command : List.of(before.split(","))) {
+                client.call(command.split(" "));
+            }
+            CompletableFuture<Void> finished = beginToStop(server, FOR_EVER);
+            assertThat(finished).isNotDone();
+            client.send((after + ",WATCH a,").replace(",", "\r\n"));
+
+            for (String reply : List.of(replies.split(","))) {
+                assertThat(client.reply()).isEqualTo(reply);
+            }
+            assertThat(client.isClosedByServer()).isTrue();
+            finished.join();
+        }
+    }
+
+    @Test
+    void aForgottenWatchHoldsAStopUpOnlyForAWhile() throws Exception {
+        try (TestGateway server = new TestGateway();
+                RawClient client = server.connect()) {
+            client.call("WATCH", "a");
+            beginToStop(server, Duration.ofMillis(100)).get();
+
+            assertThat(client.isClosedByServer()).isTrue();
+        }
+    }
+
+    @Test
+    void aStopDoesNotWaitForTheTransactionOfAClientThatHasLeft() throws Exception {
+        try (TestGateway server = new TestGateway();
+                RawClient client = server.connect()) {
+            client.call("MULTI");
+            CompletableFuture<Void> finished = beginToStop(server, FOR_EVER);
+            client.reset();
+
+            assertThat(finished).succeedsWithin(Duration.ofMinutes(1));
+        }
+    }
+
+    /** Returns once both loops have closed a connection that is in no transaction. */
+    private static CompletableFuture<Void> beginToStop(TestGateway server, Duration forTransaction) throws IOException {
+        try (RawClient first = server.connect();
+                RawClient second = server.connect()) {
+            first.call("PING");
+            second.call("PING");
+            CompletableFuture<Void> finished = server.gateway.finish(forTransaction, FOR_EVER);
+            assertThat(first.isClosedByServer() && second.isClosedByServer()).isTrue();
+            return finished;
         }
     }
 
