@@ -302,12 +302,13 @@ These are `cluster` seeds, with damaged segments, large values, Redis users, upg
 Seeds 4684 and 7826 were [a copy that was not compared](running-hash.md#copies). Seed 7928 looked like a stall, and was a loss: copies of a split's
 left half erased the right half's last keys. f18d81db mends that.
 
-Two stalls are open. Neither gave a wrong answer.
+Two stalls gave no wrong answer. We later replayed each at its commit, and read its messages.
 
-- `addresses` seed 2010 at ae0092d9: a node stops a second after a split, and the new range takes no write for 5.3 s.
-- `bank` seed 3048 at 4db0956d, and 2167 on an earlier build: one metadata voter sets an old disk aside while others reboot. The group has a
-  working leader again only some 100 s later, as the seed's time runs out. In 3048 part of that passes before a new timeline begins. Both seeds recover at
-  127.7 s or so, which may point at the scenario itself. The cause was not found.
+- `addresses` seed 2010 at ae0092d9: a node stops just after a split, and the new range takes no write for 5.3 s. A second voter had no data of the new half yet, and asked for
+  a copy. The stopped node came back on another machine, and waited for that voter to vouch for its disk. So the range had one usable replica of three until then.
+- `bank` seed 3048 at 4db0956d: one metadata voter sets an old disk aside while the others reboot, and the group serves only 100 s later. It had a leader within four seconds.
+  But the follower needed a copy, and the leader offered none in that time. Its question for a hash had no answer. By the code that is [the wait for an uncompared copy](running-hash.md#copies),
+  and we did not find what ended it. Seed 2167 of an earlier build looked the same, and was not replayed.
 
 `cluster` seed 1067 at 4db0956d reported a version without an author, and the checker was wrong. A transaction of unknown outcome had made both of its versions,
 a delete and a put. The checker gave the delete to another write of unknown outcome, which left the put unexplained. It now attributes values before deletes.
