@@ -26,4 +26,4 @@ upgrade, so 0.7.0 may then refuse that node's store.
 
 **Left as it was.** A standby must collect garbage behind its fence. Its rounds are undone by writing, which no reader sees before the promotion.
 
-**What the model test found.** Passing a key's overwritten versions in a memtable could land on a cleared one. And garbage that had been kept got no second look.
+**What the model test found.** Passing a key's overwritten versions in a memtable could land on a cleared one. And an older fault: GC left a version whose successor began the next segment.

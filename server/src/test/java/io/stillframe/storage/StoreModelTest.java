@@ -39,6 +39,11 @@ class StoreModelTest {
         LongStream.rangeClosed(101, 200).parallel().forEach(seed -> run(TestStore.Kind.MEMORY, seed, true));
     }
 
+    @Test
+    void aVersionIsCollectedAlthoughItsSuccessorStartsTheNextSegment() {
+        run(TestStore.Kind.MEMORY, 549, true);
+    }
+
     private static void run(TestStore.Kind kind, long seed) {
         run(kind, seed, false);
     }

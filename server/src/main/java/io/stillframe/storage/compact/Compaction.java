@@ -139,6 +139,7 @@ final class Compaction {
             return part.bytes() >= sizes.movedBytesMin() ? part : null;
         }
         boolean alone = leader.isAtStartOfSlice()
+                && !leader.sliceEndsWithinKey()
                 && !Interval.isBefore(lead.end(), slice.interval().end());
         return alone
                         && slice.isWholeSegment()

@@ -48,6 +48,14 @@ public final class RunRows extends RowSource {
         return atStartOfSlice;
     }
 
+    /** Whether the next slice may go on with the present one's last key. */
+    public boolean sliceEndsWithinKey() {
+        Cursor end = slice().interval().end();
+        return end.afterTimestamp() > 0
+                && index + 1 < slices.size()
+                && slices.get(index + 1).interval().start().key().equals(end.key());
+    }
+
     /** The slice that holds the present row. */
     public Slice slice() {
         return slices.get(index);
