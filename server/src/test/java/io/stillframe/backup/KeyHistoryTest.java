@@ -53,6 +53,7 @@ class KeyHistoryTest extends ClusterFixture {
         cluster.call(new JobCalls.CancelJob(job.job()));
         cluster.ended(job);
         see();
+        assertThat(seen.removeLast()).as("the version after a cancel").isEqualTo(seen.getLast());
         cluster.completed(cluster.startReplace(full.asOf(), "key/"));
         see();
 

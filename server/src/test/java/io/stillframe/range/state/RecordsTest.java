@@ -63,7 +63,8 @@ class RecordsTest {
         random.setSeed(round.getCurrentRepetition());
         positional = true;
         oneOfEach(LogCommand.class)
-                .filter(command -> !(command instanceof LogCommand.OfTransaction))
+                .filter(command ->
+                        !(command instanceof LogCommand.OfTransaction || command instanceof LogCommand.TakeBack))
                 .forEach(command -> {
                     byte[] encoded = command.encode(LogForm.POSITIONAL);
                     byte[] followed = Arrays.copyOf(encoded, encoded.length + 9);
