@@ -21,6 +21,23 @@ redis-benchmark -p 7401 -c 4 -n 8000 --csv TTL k    # then SCAN 0 and SF.NOW, on
 Gets, puts and backups show no change beyond the spread of the runs. Whatever asks for "now" takes 1.2 to 1.7 ms longer, since it
 [waits until that time has passed](time-after-an-outage.md). Those clusters were not warmed up.
 
+## Confirmed reads
+
+The first command again, for 0.7.0 and 57d199ee. By then a follower confirmed the lease for every read of the newest state, and unflushed rows had checksums and parity.
+These were not timed apart.
+
+| | 0.7.0 | With the fixes |
+|---|--:|--:|
+| Peak operations a second, thousands | 417, 492, 547 | 339, 387, 409 |
+| Read p99 beside backups, ms | 2.9, 2.3, 2.3 | 3.9, 4.1, 4.3 |
+| Write p99 alone, ms | 4.4, 4.4, 4.8 | 5.9, 5.3, 6.1 |
+| Write p99 beside backups, ms | 6.3, 5.0, 5.7 | 5.7, 6.0, 6.6 |
+| Slowest request beside backups, ms | 17, 10, 20 | 13, 24, 44 |
+| Backup, MB/s a node | 43.8, 44.4, 44.1 | 44.6, 44.5, 43.3 |
+| Restore, MB/s | 263, 214, 232 | 261, 215, 233 |
+
+The peak fell by a fifth.
+
 ## Restores
 
 The same machine ran 0.7.0 and 37668841, whose leaders [look for rows that they already have](bugs/import-loads-rows-twice.md).
@@ -67,4 +84,4 @@ Each was switched off in turn, in one run on a busy machine with one core a node
 ## Not measured
 
 Nobody timed the main number on cold data, operators' commands, deletions, long chains or a standby's rounds. The first table predates
-the checksums of cached values, and `TTL`'s second read of a key with a deadline.
+`TTL`'s second read of a key with a deadline.
