@@ -1,6 +1,6 @@
 # A client's own transactions were refused though they could end in time
 
-**Partly open.** **Found by** [the fault test](../last-check-of-0.7.0.md#a-java-client-was-refused).
+**Found by** [the fault test](../last-check-of-0.7.0.md#a-java-client-was-refused).
 
 **Cause.** A client's transactions on one key go one after another, so on slow nodes they fall behind. `TransactionBacklog`
 refused them once the backlog would take 5 s of their 20. `NodeWindow` also took their wait for a node's.
@@ -13,8 +13,14 @@ refused them once the backlog would take 5 s of their 20. `NodeWindow` also took
 used. It failed: the client still fell that far behind, and in the flood 43 of its writes got `UNKNOWN` or `UNAVAILABLE`. Its
 incrementals also outlasted the retention, and the run was stopped.
 
-**The fault test still fails.** In the one default run with this fix, on four cores of a busy machine, that client fell 11 s behind
-and had 760 refusals. A run before the fix had passed. The two were not made under the same load.
+**That was not enough.** In a default run on four busy cores, that client still fell 11 s behind and had 760 refusals. It passed on five cores, and on three it had
+351 refusals during a drain.
 
-**Left.** A client that stays faster than its keys' round trips must be refused in the end. A cure needs its transactions on one
-key in flight together, and so a new protocol.
+**The second fix.** Writes of an anchor's keys [follow a transaction in flight](../following-a-transaction.md). On three cores, where a Redis put took 90 ms, that client's
+median put fell from over 4 s to about 120 ms, and it had no refusal. That run failed all the same: its incrementals outlasted the retention, as they had before the fix.
+
+**In a mixed cluster** it needs a new client and a new leader. Otherwise transactions go one at a time, as before.
+
+**Tests.** `FarTransactionTest.aClientThatNeverWaitsKeepsUpOnSlowNodes`, and the simulator's `pipelines`. With a planted error, a follower that records its false vote, 2 of 30 seeds failed.
+
+**Left.** A client that stays faster than one round of the log for each transaction of a key is overloading it, and is refused in the end.

@@ -19,3 +19,7 @@ Newest first would break the order of a key's writes, and refusing the old ones 
 **Test.** `OverloadTest.newRequestsAreNotRefusedWhileTheBacklogOfAnOutageIsWorkedOff`. The run on real nodes was not repeated.
 
 **Left.** Nodes that restart too cold to gain on the backlog within 2 s still count as overloaded.
+`newRequestsAreNotRefusedWhileNodesWarmUpAfterAnOutage` is expected to fail.
+
+**An option that failed.** While a node served what its stall had left, the backlog could grow to half of the timeout. That test's refusals fell only from
+7,486 to 4,300. And with nodes that stayed slow, up to 4,500 requests had no answer or refusal 5 s after the load had ended, against none.

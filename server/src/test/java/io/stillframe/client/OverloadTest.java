@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -35,6 +36,7 @@ class OverloadTest extends ModelTestBase {
     private final long[] busyUntilNanos = new long[4];
     private final int[] admitted = new int[4];
     private int admittedMax = Integer.MAX_VALUE;
+    private int slowdown = 1;
     private int started;
     private int served;
     private int refused;
@@ -148,6 +150,38 @@ class OverloadTest extends ModelTestBase {
         assertThat(refused).as("refusals once ten seconds have passed").isEqualTo(refusedSoonAfter);
         assertThat(unfinished()).isLessThan(50);
         assertThat(refused).as("refusals after the outage").isZero();
+    }
+
+    @Test
+    void newRequestsAreNotRefusedWhileNodesWarmUpAfterAnOutage() {
+        offerThroughAnOutage();
+        offer(CAPACITY_PER_SECOND * 40 / 100, 4);
+        slowdown = 1;
+        offer(CAPACITY_PER_SECOND * 40 / 100, 8);
+
+        assertThat(unfinished()).isLessThan(50);
+        KnownIssue.expectedToFail(
+                "refusals", () -> assertThat(refused).as("refusals").isZero());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void nodesThatStaySlowAfterAnOutageAreOverloadedAndLeaveLittleBehind(int lasting) {
+        offerThroughAnOutage();
+        slowdown = lasting;
+        offer(CAPACITY_PER_SECOND * 40 / 100, 30);
+
+        assertThat(refused).isPositive();
+        assertThat(slowestRefusalNanos).isLessThan(3 * SECOND_NANOS);
+        simulator.runFor(Duration.ofSeconds(5));
+        assertThat(served + refused).isEqualTo(started);
+    }
+
+    private void offerThroughAnOutage() {
+        offer(CAPACITY_PER_SECOND * 40 / 100, 1);
+        Arrays.fill(busyUntilNanos, simulator.nowNanos() + 5 * SECOND_NANOS);
+        slowdown = 3;
+        offer(CAPACITY_PER_SECOND * 40 / 100, 5);
     }
 
     @Test
@@ -336,7 +370,8 @@ class OverloadTest extends ModelTestBase {
         }
         admitted[node]++;
         long nowNanos = simulator.nowNanos();
-        busyUntilNanos[node] = Math.max(busyUntilNanos[node], nowNanos) + SECOND_NANOS / NODE_CAPACITY_PER_SECOND;
+        busyUntilNanos[node] =
+                Math.max(busyUntilNanos[node], nowNanos) + slowdown * SECOND_NANOS / NODE_CAPACITY_PER_SECOND;
         simulator.after(busyUntilNanos[node] - nowNanos, () -> {
             admitted[node]--;
             reply.accept(cluster.answer(node, request));
