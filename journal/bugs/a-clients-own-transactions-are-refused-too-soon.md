@@ -17,7 +17,8 @@ incrementals also outlasted the retention, and the run was stopped.
 351 refusals during a drain.
 
 **The second fix.** Writes of an anchor's keys [follow a transaction in flight](../following-a-transaction.md). On three cores, where a Redis put took 90 ms, that client's
-median put fell from over 4 s to about 120 ms, and it had no refusal. That run failed all the same: its incrementals outlasted the retention, as they had before the fix.
+median put fell from over 4 s to about 120 ms, and it had no refusal. That run failed all the same: its incrementals outlasted the retention, as they had before the fix,
+so the checker could not place most writes. Both default runs on four busy cores passed, and so did one of `overload` alone on five.
 
 **In a mixed cluster** it needs a new client and a new leader. Otherwise transactions go one at a time, as before.
 
