@@ -480,6 +480,18 @@ class RepairTest {
         cluster.completed(cluster.startIncremental());
     }
 
+    @Test
+    void aScheduleGoesOnOnceTheTimeOfSuchABackupHasPassed() {
+        form(3);
+        loseAWriteUnseenByASlowClock(60, () -> cluster.completed(cluster.startFull()));
+        repair(usual());
+
+        schedule();
+        pass(70);
+
+        assertThat(archive.list()).filteredOn(BackupSummary::startsChain).hasSize(2);
+    }
+
     private long loseAWriteUnseenByASlowClock(int slowSeconds, Runnable beforeTheWrite) {
         SimMachine survivor = machine(3);
         node(3).cutPower();

@@ -268,7 +268,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     private BackupPlan plan(Job job, Start found, long now) {
         long start = found.after();
         long asOf = times.choose(job.order(), now);
-        times.windows.requireNewest(job.order().collection(), now);
+        times.windows.requireNewest(job.order().collection(), now, job.order().schedule() != Order.BY_OPERATOR);
         long oldest = times.firstUsable(term.leader().gcThreshold());
         if (job.order().withHistory()) {
             long wholeSince = Math.max(times.historyStart(), times.windows.wholeSince(asOf));

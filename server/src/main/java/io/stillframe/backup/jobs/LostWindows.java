@@ -175,9 +175,15 @@ public final class LostWindows {
         return look == null ? 0 : look.newest();
     }
 
-    /** A restore would take the older backup, with its lost writes, for the newer. */
-    void requireNewest(Location collection, long now) {
+    /** A restore would take the older backup, with its lost writes, for the newer. A schedule's job waits, since its next run may be far off. */
+    void requireNewest(Location collection, long now, boolean scheduled) {
         long newest = newestFromBeforeRepair(collection);
+        if (now <= newest && scheduled) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE,
+                    "the cluster's time to pass " + Timestamps.format(newest)
+                            + ", that of a backup from before `range repair`. Check the clocks");
+        }
         if (now <= newest) {
             throw new StillframeException(
                     ErrorCode.ERR,
