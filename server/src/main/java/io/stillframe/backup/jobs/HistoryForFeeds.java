@@ -26,14 +26,14 @@ record HistoryForFeeds(Term term, JobStore store, Protections protections) {
         term.leader().protections().forEach(protection -> held.put(protection.owner(), protection));
         for (Job job : store.unfinished().stream().filter(this::mayHold).toList()) {
             Protection earlier = held.get(OWNER + job.id());
-            long from = earlier == null ? term.leader().gcThreshold() : earlier.timestamp();
+            long oldest = earlier == null ? term.leader().gcThreshold() : earlier.timestamp();
             long renewedAt = earlier == null ? job.startedAt() : earlier.retainedFrom();
             if (term.time() - renewedAt >= retention.toNanos() / RENEWALS_PER_RETENTION
-                    && from <= job.restore().baselineAt()
-                    && protections.diskObjection(from) == null) {
+                    && oldest <= job.restore().baselineAt()
+                    && protections.diskObjection(oldest) == null) {
                 term.leader()
                         .changes()
-                        .protect(Protection.forOneRetention(OWNER + job.id(), from, term.time(), retention))
+                        .protect(Protection.forOneRetention(OWNER + job.id(), oldest, term.time(), retention))
                         .commit();
             }
         }
