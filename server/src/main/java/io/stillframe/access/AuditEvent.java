@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import com.fasterxml.jackson.databind.util.RawValue;
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
@@ -104,7 +103,11 @@ public record AuditEvent(
         }
         String message = String.valueOf(Futures.unwrap(failure).getMessage());
         String shown = cut(withoutPasswords(message, details == null ? "" : details), REASON_LENGTH_MAX);
-        String ending = Futures.codeOf(failure) == ErrorCode.UNKNOWN ? "unknown" : "failed";
+        String ending = switch (Futures.codeOf(failure)) {
+            // A copy that came too late to one leader may have been carried out by the one before.
+            case UNKNOWN, ISSUED_TOO_LONG_AGO -> "unknown";
+            default -> "failed";
+        };
         return new AuditEvent(who, from, action, details, ending, shown);
     }
 

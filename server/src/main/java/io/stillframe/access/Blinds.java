@@ -14,6 +14,8 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +28,12 @@ record Blinds(KeySet readable) {
 
     /** A client asks the time of any range on its way, and must get as far as the request that is refused. */
     @Nullable
-    Response answerInstead(Request request, long now) {
+    CompletableFuture<Response> answerInstead(Request request, Supplier<CompletableFuture<Long>> now) {
         return request instanceof Request.Time time && !readable.contains(time.routingKey())
-                ? new Response.Done(now, readable.gapAt(time.routingKey()))
+                ? now.get()
+                        .handle((timestamp, failure) -> failure == null
+                                ? new Response.Done(timestamp, readable.gapAt(time.routingKey()))
+                                : new Response.Redirect(null))
                 : null;
     }
 

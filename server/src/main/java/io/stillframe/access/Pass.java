@@ -16,7 +16,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,16 +76,19 @@ public final class Pass {
         }
     }
 
-    /** {@code now} gives a time that the cluster has reached. */
+    /** {@code now} gives a time that clients may be shown. */
     public void serve(
-            Request request, LongSupplier now, BiConsumer<Request, Consumer<Response>> node, Consumer<Response> reply) {
+            Request request,
+            Supplier<CompletableFuture<Long>> now,
+            BiConsumer<Request, Consumer<Response>> node,
+            Consumer<Response> reply) {
         if (!(bearer instanceof NamedUser user)) {
             node.accept(request, reply);
             return;
         }
-        Response madeUp = blindsOf(user).answerInstead(request, now.getAsLong());
+        CompletableFuture<Response> madeUp = blindsOf(user).answerInstead(request, now);
         if (madeUp != null) {
-            reply.accept(madeUp);
+            madeUp.thenAccept(reply);
         } else {
             node.accept(request, response -> reply.accept(screen(user, request, response)));
         }

@@ -24,6 +24,7 @@ import io.stillframe.range.host.RangeHost;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RpcServer;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
@@ -126,6 +127,7 @@ final class Services implements AgentConfig.Host {
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
         ranges.watchFullDisks(frontDoor::hasFullDisk);
         replicas.courier().serveHereWith(frontDoor::serve);
+        server.tellTimeWith(() -> CompletableFuture.allOf().thenComposeAsync(_ -> present(), loop));
         server.onPeerFrame(replicas::receive).findRoutesWith(ranges::route).onRequest(frontDoor::serve);
         agent.reportWarnings(files::warnings);
         agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
@@ -133,6 +135,13 @@ final class Services implements AgentConfig.Host {
         checkDisk();
         loop.repeat(DISK_CHECK_PERIOD, this::checkDisk);
         loop.repeat(LATENCY_WINDOW, frontDoor::endWindow);
+    }
+
+    /** Any one lease can tell the time, so other nodes are asked only if this one holds none. */
+    private CompletableFuture<Long> present() {
+        return Futures.on(agent.loop(), ranges().presentOfLeases())
+                .thenCompose(time ->
+                        time.spans().isEmpty() ? agent.now() : CompletableFuture.completedFuture(time.timestamp()));
     }
 
     Agent agent() {

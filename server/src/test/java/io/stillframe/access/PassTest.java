@@ -74,12 +74,14 @@ class PassTest {
 
     @Test
     void aCommandThatMayHaveTakenEffectIsNotLoggedAsFailed() {
-        for (ErrorCode code : List.of(ErrorCode.UNKNOWN, ErrorCode.ERR)) {
+        for (ErrorCode code : List.of(ErrorCode.UNKNOWN, ErrorCode.ISSUED_TOO_LONG_AGO, ErrorCode.ERR)) {
             guard.passFor(Role.ADMIN, "there")
                     .call(new AddedLater(), Role.ADMIN, 1, Runnable::run, () -> Futures.failed(code, "no"));
         }
 
-        assertThat(events).map(AuditEvent::outcome).containsExactly("started", "unknown", "started", "failed");
+        assertThat(events)
+                .map(AuditEvent::outcome)
+                .containsExactly("started", "unknown", "started", "unknown", "started", "failed");
     }
 
     @Test
@@ -160,7 +162,7 @@ class PassTest {
     private Response serve(Request request, Supplier<Response> node) {
         CompletableFuture<Response> shown = new CompletableFuture<>();
         pass.admit(request);
-        pass.serve(request, () -> 5, (_, reply) -> reply.accept(node.get()), shown::complete);
+        pass.serve(request, () -> completedFuture(5L), (_, reply) -> reply.accept(node.get()), shown::complete);
         return shown.resultNow();
     }
 

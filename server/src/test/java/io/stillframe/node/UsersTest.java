@@ -17,6 +17,7 @@ import io.stillframe.meta.UserCalls.RevokeUser;
 import io.stillframe.meta.UserCalls.SetUser;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.SimProcess;
 import java.io.IOException;
@@ -27,6 +28,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UsersTest {
     private static final SetUser SET_ANN = new SetUser("ann", List.of(Key.of("a")), List.of(), false);
@@ -205,8 +208,10 @@ class UsersTest {
         cluster.runFor(UserCalls.RIGHTS_LEASE);
 
         boolean served = catchThrowable(() -> readAsAnn(holders.getFirst())) == null;
-        assertThat(served && !revocation.isCompletedExceptionally())
-                .as("served after a revocation that succeeded")
+        boolean warned = revocation.isCompletedExceptionally()
+                && Futures.messageOf(revocation.exceptionNow()).contains("may serve the old rights");
+        assertThat(served && !warned)
+                .as("served after a revocation that did not warn of it")
                 .isFalse();
 
         cluster.simulator.network().heal();
@@ -294,6 +299,28 @@ class UsersTest {
             node.start();
             cluster.awaitServing();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 1", "z, 1", "z, 2", "z, 3"})
+    void aTimeThatAConfinedUserWasToldNeverComesAgain(String prefix, int node) {
+        letNodesRecogniseAnn();
+        cluster.call(SET_ANN);
+        cluster.set("replication.check-rate", "16KiB");
+        cluster.put("a", "1");
+        cluster.runFor(Duration.ofSeconds(25));
+        SimProcess user = cluster.simulator.newMachine("ann").start();
+        Environment asAnn = TestNode.withNetwork(user, new UserNetwork(user.network(), "ann", true));
+        AsyncClient client =
+                new AsyncClient(asAnn, user.newLoop("ann"), ClientOptions.of(cluster.withId(node).address));
+        long told = cluster.result(client.now(Span.ofPrefix(Key.of(prefix))));
+
+        cluster.nodes.forEach(TestNode::cutPower);
+        cluster.nodes.forEach(each -> each.machine.setWallError(Duration.ofHours(-1)));
+        cluster.nodes.forEach(TestNode::start);
+
+        assertThat(cluster.result(cluster.newClient(cluster.nodes.getFirst()).put(Key.of("a"), new byte[1])))
+                .isGreaterThan(told);
     }
 
     @Test

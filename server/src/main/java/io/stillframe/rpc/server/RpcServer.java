@@ -69,6 +69,8 @@ public final class RpcServer implements AutoCloseable {
     private final Map<String, CallHandler> callHandlers = new ConcurrentHashMap<>();
     private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
             (_, reply) -> reply.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is not serving data yet"));
+    private volatile Supplier<CompletableFuture<Long>> present =
+            () -> Futures.failed(ErrorCode.UNAVAILABLE, "the node is starting");
     private volatile @Nullable Function<byte[], Loop> peerHandler;
     private volatile @Nullable AutoCloseable listener;
 
@@ -109,6 +111,12 @@ public final class RpcServer implements AutoCloseable {
     /** The handler gets only valid requests that the caller's rights allow, and answers each exactly once. */
     public RpcServer onRequest(BiConsumer<Request, Consumer<Response>> handler) {
         requestHandler = handler;
+        return this;
+    }
+
+    /** Says how to find a time that clients may be shown, for those that ask it of keys that are hidden from them. */
+    public RpcServer tellTimeWith(Supplier<CompletableFuture<Long>> source) {
+        present = source;
         return this;
     }
 
@@ -196,6 +204,10 @@ public final class RpcServer implements AutoCloseable {
         } catch (Exception e) {
             throw new IllegalStateException("Could not stop listening", e);
         }
+    }
+
+    CompletableFuture<Long> present() {
+        return present.get();
     }
 
     void serve(Request request, Consumer<Response> reply) {
