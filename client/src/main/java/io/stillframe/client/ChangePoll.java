@@ -56,7 +56,7 @@ final class ChangePoll {
     private CompletableFuture<Void> ask(ReadChanges call) {
         dispatcher.nodes.keepUpWith(span.start());
         return dispatcher.nodes.ask(call, CALL_TIMEOUT).thenAccept(page -> {
-            if (page.versions().isEmpty() && call.patient()) {
+            if (page.versions().isEmpty() && call.patient() && !resolvesEarlierPages(call, page)) {
                 Duration left = timeLeft();
                 dispatcher.loop.schedule(
                         left.compareTo(POLL_PAUSE) < 0 ? left : POLL_PAUSE, () -> read(0, page.cursor()));
@@ -65,6 +65,13 @@ final class ChangePoll {
                 result.complete(page);
             }
         });
+    }
+
+    /** A consumer may hold their versions back until it hears of that. */
+    private static boolean resolvesEarlierPages(ReadChanges call, ChangePage page) {
+        return call.cursor() != null
+                && call.cursor().strip().endsWith(ReadChanges.UNRESOLVED_MARK)
+                && !page.cursor().endsWith(ReadChanges.UNRESOLVED_MARK);
     }
 
     private Duration timeLeft() {

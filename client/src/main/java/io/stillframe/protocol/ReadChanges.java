@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReadChanges(Span span, long from, @Nullable String cursor, int limit, boolean patient)
         implements Call<ChangePage> {
+    /** Ends a cursor whose consumer may hold versions above {@code resolved}. */
+    public static final String UNRESOLVED_MARK = ".";
+
     public ReadChanges {
         Objects.requireNonNull(span, "span");
     }

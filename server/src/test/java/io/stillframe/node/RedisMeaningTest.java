@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.KnownIssue;
+import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.HashSet;
@@ -112,6 +113,26 @@ class RedisMeaningTest {
         }
 
         assertThat(seen).containsExactlyInAnyOrder("*3 +OK :0 :1", "*3 +OK :1 :0");
+    }
+
+    /** A consumer of whole transactions holds each version back until then. */
+    @Test
+    void aFeedThatWaitsTellsWhenTheVersionsThatItHasGivenAreResolved() {
+        cluster.call(new Admin.SplitRanges(
+                IntStream.range(0, 100).mapToObj(i -> Key.of("m" + i)).toList()));
+        String from = ask("SF.NOW").getLast().replace(":", "");
+        long written = Long.parseLong(ask("SF.PUT b v").getLast().replace(":", ""));
+        List<String> cut = ask("SF.CHANGES a z FROM " + from + " LIMIT 1");
+        assertThat(cut).contains("b");
+        assertThat(Long.parseLong(cut.get(4))).isLessThan(written);
+
+        List<String> next = ask("SF.CHANGES a z CURSOR " + cut.get(2) + " BLOCK 0");
+
+        assertThat(Long.parseLong(next.get(4))).isGreaterThanOrEqualTo(written);
+        replies.setLength(0);
+        redis.accept("SF.CHANGES a z CURSOR " + next.get(2) + " BLOCK 0\r\n");
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(replies).isEmpty();
     }
 
     @Test

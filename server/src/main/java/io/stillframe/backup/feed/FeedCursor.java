@@ -7,6 +7,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import java.util.Base64;
@@ -116,7 +117,8 @@ final class FeedCursor {
                 .writeBytes(contents)
                 .writeVarint(checksum(contents))
                 .toBytes();
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(checked);
+        String mark = upgraded && frontier.highest() > resolved() ? ReadChanges.UNRESOLVED_MARK : "";
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(checked) + mark;
     }
 
     long to() {
@@ -184,7 +186,8 @@ final class FeedCursor {
 
     private static byte[] checkedContents(String text) {
         try {
-            ByteReader in = new ByteReader(Base64.getUrlDecoder().decode(text.strip()));
+            ByteReader in = new ByteReader(
+                    Base64.getUrlDecoder().decode(text.strip().replace(ReadChanges.UNRESOLVED_MARK, "")));
             byte[] contents = in.readBytes();
             if (in.readVarint() == checksum(contents) && !in.hasMore()) {
                 return contents;
