@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A Redis glob pattern over bytes: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes. Matching
@@ -47,14 +48,17 @@ final class Glob {
     }
 
     boolean matches(byte[] text) {
-        if (text.length < prefixLength || !Arrays.equals(text, 0, prefixLength, pattern, 0, prefixLength)) {
-            return false;
-        }
+        return text.length >= prefixLength
+                && Arrays.equals(text, 0, prefixLength, pattern, 0, prefixLength)
+                && matchesAfterPrefix(text.length, index -> text[index] & 0xff);
+    }
+
+    boolean matchesAfterPrefix(int length, IntUnaryOperator unsignedByteAt) {
         long[] states = new long[starred.length];
         set(states, 0);
         boolean endsInStar = has(starred, elementCount);
-        for (int index = prefixLength; index < text.length && !(endsInStar && has(states, elementCount)); index++) {
-            long[] matching = advancing[text[index] & 0xff];
+        for (int index = prefixLength; index < length && !(endsInStar && has(states, elementCount)); index++) {
+            long[] matching = advancing[unsignedByteAt.applyAsInt(index)];
             long carry = 0;
             for (int word = 0; word < states.length; word++) {
                 long advanced = states[word] & matching[word];

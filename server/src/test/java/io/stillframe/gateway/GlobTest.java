@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class GlobTest {
@@ -38,6 +39,21 @@ class GlobTest {
         assertThat(matches(pattern, "g" + "a".repeat(249) + "b")).isFalse();
         assertThat(matches(pattern, "g" + "a".repeat(8000) + "b")).isTrue();
         assertThat(matches("?".repeat(256), "a".repeat(256))).isTrue();
+    }
+
+    @Test
+    void aPatternThatNearlyFitsEverywhereReadsEachByteOnlyOnce() {
+        Glob glob = new Glob(("*" + "a".repeat(250) + "b").getBytes(US_ASCII));
+        int length = 8000;
+        AtomicInteger reads = new AtomicInteger();
+
+        boolean matches = glob.matchesAfterPrefix(length, index -> {
+            reads.incrementAndGet();
+            return index == length - 1 ? 'b' : 'a';
+        });
+
+        assertThat(matches).isTrue();
+        assertThat(reads).hasValueLessThanOrEqualTo(length);
     }
 
     private static boolean matches(String pattern, String text) {
