@@ -9,7 +9,7 @@ from faults.checker import (attribution, availability, backups, exports, healing
                             probes, real_time, recovery, timestamps)
 from faults.checker.findings import ALWAYS_TESTED, ONLY_WITH_CONTINUOUS, Findings, Promise
 from faults.checker.ledger import Ledger
-from faults.record import JAVA_CLIENT
+from faults.record import BACKED_UP_PREFIXES, JAVA_CLIENT
 
 EXAMPLES_SHOWN = 5
 # From the start of the last new node until every node knows that the upgrade is over.
@@ -118,14 +118,25 @@ def _without_early_transactions(requests: list[operations.Operation],
                                 events: dict[str, list]) -> list[operations.Operation]:
     """Writes across groups, IFATLEAST and lifetimes are rightly refused until an upgrade is over."""
     is_due = _served_by_this_release(events, UPGRADE_NEWS_SECONDS)
-    return [request for request in requests if is_due(request) or not _is_refused_as_too_new(request)]
+    upgrades = {fault["nodes"][0]: fault["end"] for fault in events["fault"] if fault["kind"] == "upgrade"}
+    return [request for request in requests if is_due(request) or not _is_refused_as_too_new(request, upgrades)]
 
 
-def _is_refused_as_too_new(request: operations.Operation) -> bool:
+def _is_refused_as_too_new(request: operations.Operation, upgrades: dict[str, float]) -> bool:
     error = request.error or ""
+    if error == "ERR syntax error" and request.start > upgrades.get(request.node, math.inf):
+        return False
+    if "CROSSGROUP" in error:
+        return request.watch is not None or len(_groups_in(request.command)) > 1
     if request.lifetimes and error.startswith(LIFETIME_REFUSALS):
         return True
-    return "CROSSGROUP" in error or ("IFATLEAST" in request.command and error == "ERR syntax error")
+    return "IFATLEAST" in request.command and error == "ERR syntax error"
+
+
+def _groups_in(words: list | str) -> set[str]:
+    if isinstance(words, list):
+        return set().union(*map(_groups_in, words))
+    return {words.partition("}")[0]} if words.startswith(BACKED_UP_PREFIXES) else set()
 
 
 def _served_by_this_release(events: dict[str, list], for_seconds: float = 0) -> Callable[[operations.Operation], bool]:

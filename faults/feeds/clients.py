@@ -79,7 +79,8 @@ class Clients:
         file.write_text("key,value\n" + "".join(f"{key},{rows[key]}\n" for key in random.sample(list(rows), len(rows))))
         with contextlib.suppress(Failed):
             self._cli("range", "split", *list(rows)[1300::1500])
-        self._importing, start, earlier = prefix, time.monotonic(), self._import_jobs()
+        self._importing, earlier = prefix, self._import_jobs()
+        start = time.monotonic()  # An outage that the listing has waited out excuses nothing.
         command = [self._cli.program, "import", file, *self._cli.cluster_options()]
         note_end = functools.partial(self._record.add, "import", prefix=prefix, how=how, rows=rows, start=start)
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:

@@ -68,6 +68,20 @@ class BankTest(HistoryTest):
         self.pay(31, error="ERR syntax error", start=90, end=91)
         self.assert_breaks(Promise.NO_ERRORS)
 
+    def test_a_node_that_has_been_upgraded_knows_the_new_condition(self):
+        self.add("old_release")
+        self.add("fault", kind="upgrade", nodes=["new"], start=10, end=11, tolerated=True)
+        self.pay(30, error="ERR syntax error", node="old", start=90, end=91)
+        self.assert_allowed()
+        self.pay(31, error="ERR syntax error", node="new", start=90, end=91)
+        self.assert_breaks(Promise.NO_ERRORS)
+
+    def test_a_write_within_one_group_is_never_refused_as_crossing_groups(self):
+        self.fault("kill", 900, 901)
+        self.add("old_release")
+        self.send("MSET {ft01}a 1 {ft01}b 2", None, error="CROSSGROUP")
+        self.assert_breaks(Promise.NO_ERRORS)
+
     def test_an_upgrade_excuses_no_other_error(self):
         self.fault("kill", 900, 901)
         self.add("old_release")
