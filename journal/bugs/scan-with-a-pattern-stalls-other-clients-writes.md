@@ -13,4 +13,4 @@ words, where it took up to 256 steps. Matching on another loop would only have s
 
 **Cost.** Each pattern builds a table of 256 rows.
 
-**Test.** `GlobTest` compares it with regular expressions. That passes on the old code too, since only a time shows this bug.
+**Test.** `GlobTest` compares it with regular expressions. It also counts the reads of a key of 8,000 bytes, of which the old way made 1,945,250.
