@@ -35,6 +35,9 @@ final class CpuShortage implements AutoCloseable {
     private static final int RECOVERED_PERCENT = 10;
     private static final int TIMES_WORSE = 4;
 
+    /** With fewer, every write waits for this node, whoever leads. */
+    private static final int BETTER_OFF_MIN = 2;
+
     /** A node may be well only because it has no leases. So each relapse doubles the time for which it must be. */
     private static final long PROBATION_NANOS_MIN = Duration.ofSeconds(10).toNanos();
 
@@ -129,7 +132,8 @@ final class CpuShortage implements AutoCloseable {
                                 .thenApply(its -> !its.refusesLeases() && TIMES_WORSE * its.delayNanos() <= delayNanos)
                                 .exceptionally(_ -> false))
                         .toList())
-                .thenApply(betterOff -> 3 * betterOff.stream().filter(is -> is).count() >= 2L * (all.size() + 1));
+                .thenApply(answers -> answers.stream().filter(is -> is).count())
+                .thenApply(betterOff -> betterOff >= BETTER_OFF_MIN && 3 * betterOff >= 2L * all.size());
     }
 
     private void shedIfDue() {

@@ -14,6 +14,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * leases meanwhile, as it would before a stop. The peer does the same, and the leases go to nodes that both reach.
  *
  * <p>Neither does so if one of the two misses over a third of its peers. One node's trouble, or a zone's, would
- * otherwise pile all leases on the few nodes that are left.
+ * otherwise pile all leases on the few nodes that are left. Peers that no go-between reaches either do not count.
  */
 final class CutLinks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CutLinks.class);
@@ -35,20 +37,38 @@ final class CutLinks implements AutoCloseable {
     /** Outlasts a few questions to go-betweens that cannot reach the peer either. */
     private static final long EVIDENCE_NANOS = Duration.ofSeconds(8).toNanos();
 
-    /** Any other node passes it on to the one that it names. */
-    record AskMissedPeers(int node) implements Call<MissedPeers> {}
+    /** Any other node passes it on to the one that it names. Release 0.7.0 leaves the asker out. */
+    record AskMissedPeers(int node, @Nullable Integer asker) implements Call<MissedPeers> {}
 
     /** It is empty if the node misses too many. */
     record MissedPeers(List<Integer> nodes) {}
+
+    /** What is known of a peer that this node does not hear. */
+    private static final class Missed {
+        final long sinceNanos;
+
+        /** It stays with a go-between that reaches the peer. */
+        int turn;
+
+        int failuresInARow;
+        boolean asking;
+
+        Missed(long sinceNanos) {
+            this.sinceNanos = sinceNanos;
+        }
+    }
 
     private final Agent agent;
     private final Loop loop;
     private final Supplier<CompletableFuture<Absences>> absences;
     private final Loop.Timer timer;
-    private final Map<Integer, Long> missedSinceNanos = new TreeMap<>();
+    private final Map<Integer, Missed> missed = new TreeMap<>();
+
+    /** A node that is to get a replica learns only from these questions that the leaseholder is its peer. */
+    private final Map<Integer, Long> askedByAtNanos = new TreeMap<>();
+
     private final Map<Integer, Long> seenWellAtNanos = new TreeMap<>();
     private Set<Integer> cut = Set.of();
-    private int turn;
 
     CutLinks(Agent agent, Supplier<CompletableFuture<Absences>> absences) {
         this.agent = agent;
@@ -67,38 +87,59 @@ final class CutLinks implements AutoCloseable {
     }
 
     private CompletableFuture<MissedPeers> answer(AskMissedPeers call) {
-        return call.node() == agent.nodeId()
-                ? absences.get().thenApply(own -> new MissedPeers(missedForAWhile(own)))
-                : agent.call(call.node(), call, TIMEOUT);
+        if (call.node() != agent.nodeId()) {
+            return agent.call(call.node(), call, TIMEOUT);
+        }
+        if (call.asker() != null) {
+            askedByAtNanos.put(call.asker(), loop.nanoTime());
+        }
+        return absences.get().thenApply(own -> new MissedPeers(missesFew(own) ? missedForAWhile(own) : List.of()));
     }
 
     /** A node that has just woken reaches one peer before the next, and that is no cut. */
     private List<Integer> missedForAWhile(Absences own) {
-        long nowNanos = loop.nanoTime();
-        return missedIfFew(own).stream()
-                .filter(peer -> nowNanos - missedSinceNanos.getOrDefault(peer, nowNanos) >= PERIOD.toNanos())
+        return unheard(own).stream()
+                .filter(peer -> missed.get(peer) instanceof Missed known
+                        && loop.nanoTime() - known.sinceNanos >= PERIOD.toNanos())
                 .toList();
     }
 
     private void review(Absences own) {
         long nowNanos = loop.nanoTime();
-        List<Integer> missed = missedIfFew(own);
-        missedSinceNanos.keySet().retainAll(missed);
-        seenWellAtNanos.keySet().retainAll(missed);
+        List<Integer> goBetweens = reached(own);
+        askedByAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > EVIDENCE_NANOS);
+        List<Integer> unheard = unheard(own);
+        missed.keySet().retainAll(unheard);
+        boolean few = !goBetweens.isEmpty() && missesFew(own);
+        seenWellAtNanos.keySet().retainAll(few ? unheard : List.of());
         seenWellAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > EVIDENCE_NANOS);
-        for (int peer : missed) {
-            if (nowNanos - missedSinceNanos.computeIfAbsent(peer, _ -> nowNanos) >= PATIENCE_NANOS) {
-                askAbout(peer, reached(own));
+        if (goBetweens.isEmpty() && !own.silent().isEmpty()) {
+            // Time in which it was cut off from all says nothing about any one link.
+            missed.clear();
+            return;
+        }
+        for (int peer : unheard) {
+            Missed known = missed.computeIfAbsent(peer, _ -> new Missed(nowNanos));
+            if (!known.asking
+                    && nowNanos - known.sinceNanos >= PATIENCE_NANOS
+                    && own.silent().contains(peer)) {
+                askAbout(peer, known, goBetweens.get(Math.floorMod(peer + known.turn, goBetweens.size())), few);
             }
         }
-        turn++;
         act();
     }
 
-    private void askAbout(int peer, List<Integer> goBetweens) {
-        int through = goBetweens.get(Math.floorMod(turn, goBetweens.size()));
-        agent.call(through, new AskMissedPeers(peer), TIMEOUT).thenAccept(its -> {
-            if (its.nodes().contains(agent.nodeId()) && missedSinceNanos.containsKey(peer)) {
+    private void askAbout(int peer, Missed known, int through, boolean mayGiveWay) {
+        known.asking = true;
+        agent.call(through, new AskMissedPeers(peer, agent.nodeId()), TIMEOUT).whenComplete((its, failure) -> {
+            known.asking = false;
+            if (failure != null) {
+                known.turn++;
+                known.failuresInARow++;
+                return;
+            }
+            known.failuresInARow = 0;
+            if (mayGiveWay && its.nodes().contains(agent.nodeId()) && missed.containsKey(peer)) {
                 seenWellAtNanos.put(peer, loop.nanoTime());
                 act();
             }
@@ -113,10 +154,22 @@ final class CutLinks implements AutoCloseable {
         }
     }
 
-    private static List<Integer> missedIfFew(Absences absences) {
-        int others = reached(absences).size();
-        int missed = absences.silent().size();
-        return 2 * missed <= others + 1 ? absences.silent() : List.of();
+    private List<Integer> unheard(Absences own) {
+        return Stream.concat(
+                        own.silent().stream(),
+                        askedByAtNanos.keySet().stream()
+                                .filter(asker -> !own.heard().contains(asker)))
+                .distinct()
+                .toList();
+    }
+
+    private boolean missesFew(Absences own) {
+        // A node without replicas has no peers, but is reached by the go-between that asks it.
+        int others = Math.max(1, reached(own).size());
+        long mayBeUp = unheard(own).stream()
+                .filter(peer -> !(missed.get(peer) instanceof Missed known && known.failuresInARow > others))
+                .count();
+        return 2 * mayBeUp <= others + 1;
     }
 
     private static List<Integer> reached(Absences absences) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
@@ -53,8 +55,21 @@ class BadLinksTest {
         spares.stream().filter(spare -> spare.id() == learner).forEach(spare -> cut(holder, spare));
         pass(150);
 
-        List<Integer> voters = range().replicas();
-        KnownIssue.expectedToFail("not to contain", () -> assertThat(voters).doesNotContain(dead));
+        assertThat(range().replicas()).hasSize(3).doesNotContain(dead);
+    }
+
+    @Test
+    void aNodeAnswersItsClientsWhileItIsCutFromALeaderWithWhichItSharesNoRange() {
+        cut(cluster.coordinator(), spares.getLast());
+        pass(60);
+        AsyncClient client =
+                cluster.newClient(_ -> ClientOptions.of(spares.getLast().address()));
+
+        KnownIssue.expectedToFail(
+                "the metadata group has no leader",
+                () -> assertThatCode(
+                                () -> cluster.await(() -> client.call(new Admin.GetStatus(), Duration.ofSeconds(30))))
+                        .doesNotThrowAnyException());
     }
 
     @Test

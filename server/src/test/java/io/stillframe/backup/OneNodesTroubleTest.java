@@ -3,7 +3,6 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -89,10 +88,8 @@ class OneNodesTroubleTest extends ClusterFixture {
 
         AsyncClient client =
                 five.newClient(_ -> ClientOptions.of(rest.getFirst().address()));
-        KnownIssue.expectedToFail(
-                "the metadata group has no leader",
-                () -> assertThatCode(() -> five.await(() -> client.call(new Admin.GetStatus(), Duration.ofSeconds(30))))
-                        .doesNotThrowAnyException());
+        assertThatCode(() -> five.await(() -> client.call(new Admin.GetStatus(), Duration.ofSeconds(30))))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.Scenario;
@@ -44,11 +43,6 @@ class CpuShortageTest {
             cluster.runFor(Duration.ofMillis(200));
         }
 
-        String reason = "the leases of the starved node";
-        KnownIssue.expectedToFail(
-                reason,
-                () -> assertThat(starved.node.ranges().leaseTime().spans())
-                        .as(reason)
-                        .isEmpty());
+        assertThat(starved.node.ranges().leaseTime().spans()).isEmpty();
     }
 }
