@@ -62,6 +62,32 @@ class DiskRoomTest {
     }
 
     @Test
+    void aLargeOldRunIsNotRewrittenForEachSmallRunAboveIt() {
+        SplittableRandom random = new SplittableRandom(2);
+        int keys = 2000;
+        subject.put(IntStream.range(0, keys)
+                .mapToObj(key -> new Version(TestStore.key(key), RUNS + 1, TestStore.noise(random, 500)))
+                .toList());
+        subject.store.flush();
+        subject.collectThrough(RUNS + 1);
+        for (int run = 1; run <= RUNS; run++) {
+            int offset = run;
+            subject.put(IntStream.range(0, keys / 20)
+                    .mapToObj(key -> new Version(
+                            TestStore.key(20 * key + offset), RUNS + 1 + offset, TestStore.noise(random, 100)))
+                    .toList());
+            subject.store.flush();
+        }
+        long writtenBytes = subject.segmentBytesWritten();
+        long collected = subject.store.collectedVersions();
+
+        subject.collectThrough(2 * RUNS + 1);
+
+        assertThat(subject.store.collectedVersions() - collected).isEqualTo(RUNS * keys / 20);
+        assertThat(subject.segmentBytesWritten() - writtenBytes).isLessThan(3L * keys * 500);
+    }
+
+    @Test
     void garbageIsStillCollected() {
         subject.collectThrough(RUNS);
 

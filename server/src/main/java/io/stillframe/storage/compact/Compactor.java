@@ -211,7 +211,7 @@ final class Compactor {
         }
         GcPolicy.Choice choice = gcPolicy.choose(expired, now, threshold.expiryGuard());
         List<Run> chosen = choice.runs();
-        List<Run> inputs = room.prefixThatFits(chosen, 2);
+        List<Run> inputs = room.cheapestThatFit(chosen);
         if (inputs.size() < chosen.size()) {
             gcPolicy.reconsider();
         }

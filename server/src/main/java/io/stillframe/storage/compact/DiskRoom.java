@@ -38,6 +38,21 @@ final class DiskRoom {
         takenBytes.addAndGet(Math.max(segmentBytes, outputBytes));
     }
 
+    /**
+     * All the runs if they can be joined, and otherwise the two or more neighbours that cost least for each run saved. So
+     * small runs are joined first, and the oldest, which is most of the store, is not rewritten for each of them.
+     */
+    List<Run> cheapestThatFit(List<Run> runs) {
+        List<Run> cheapest = prefixThatFits(runs, 2);
+        for (int first = 1; first + 1 < runs.size() && cheapest.size() < runs.size(); first++) {
+            List<Run> others = prefixThatFits(runs.subList(first, runs.size()), 2);
+            if (Run.bytesOf(others) / (others.size() - 1) < Run.bytesOf(cheapest) / (cheapest.size() - 1)) {
+                cheapest = others;
+            }
+        }
+        return cheapest;
+    }
+
     /** The first runs that can be joined. A segment of each stays on disk until the last of its rows has moved. */
     List<Run> prefixThatFits(List<Run> runs, int countMin) {
         int count = 0;
