@@ -60,10 +60,16 @@ class BadLinksTest {
 
     @Test
     void aNodeAnswersItsClientsWhileItIsCutFromALeaderWithWhichItSharesNoRange() {
-        cut(cluster.coordinator(), spares.getLast());
+        List<Integer> metaVoters = cluster.call(new Admin.GetStatus()).metaVoters();
+        TestNode stranger = spares.stream()
+                .filter(spare -> !metaVoters.contains(spare.id()))
+                .findFirst()
+                .orElseThrow();
+        // Heartbeats to the witnesses of its start end meanwhile.
+        pass(120);
+        cut(cluster.coordinator(), stranger);
         pass(60);
-        AsyncClient client =
-                cluster.newClient(_ -> ClientOptions.of(spares.getLast().address()));
+        AsyncClient client = cluster.newClient(_ -> ClientOptions.of(stranger.address()));
 
         KnownIssue.expectedToFail(
                 "the metadata group has no leader",
