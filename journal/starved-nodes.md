@@ -32,4 +32,4 @@ so a busy peer can hide a starved node; mean delays are now compared. And a hand
 **That misses the target of 50 ms within 5 s**, and one run does not show a gain at this load. Release 0.6.0 recovered too, presumably because the backlog made its promises lapse. The gain is at lighter loads, where they never do.
 Where the seven seconds go was not traced. The node's first call of this kind loads classes on a tenth of its CPU, and clients wait a second for a busy node before they look for another leader.
 
-**Limits.** A node with more load than its share of a core allows, but whose sleeping threads Linux still wakes promptly, is not noticed. Nor is anything until every node is upgraded.
+**Limits.** A node keeps its leases if only one peer is better off, since every write then waits for a slow node anyway. A node with more load than its share of a core allows, but whose sleeping threads Linux still wakes promptly, is not noticed. Nor is anything until every node is upgraded.

@@ -16,6 +16,9 @@ and `leasesStayWhileAPeerIsCutOffFromAll`.
 
 **Cost.** During the cut the two nodes lead nothing and get no new replicas. On three nodes, one leads everything.
 
-**Left.** A cut is noticed only between nodes that share a range, and not if either misses more of its peers, as when two zones lose
-each other. Moving a whole zone's leases could overload the rest. Passing requests through a third node would cover both, and was
-not tried. `OneNodesTroubleTest.alsoWhileItMissesHalfOfItsPeers` has the second as a known issue.
+**Beside dead nodes.** Dead peers at first counted against the third, so on five nodes one death hid a cut. A peer that no go-between
+reaches either no longer counts (`alsoWhileItMissesHalfOfItsPeers`). A node of 0.7.0 still counts it.
+
+**Left.** A cut is noticed only between nodes that share a range (`BadLinksTest` has that as a known issue). Nor is it acted on if either
+misses over a third of its live peers, as when two zones lose each other: moving their leases could overload the rest. Passing requests
+through a third node would cover both, and was not tried.

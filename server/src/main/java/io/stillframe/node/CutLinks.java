@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -131,7 +132,8 @@ final class CutLinks implements AutoCloseable {
 
     private void askAbout(int peer, Missed known, int through, boolean mayGiveWay) {
         known.asking = true;
-        agent.call(through, new AskMissedPeers(peer, agent.nodeId()), TIMEOUT).whenComplete((its, failure) -> {
+        Integer asker = agent.hasReached(Release.V0_7_1) ? agent.nodeId() : null;
+        agent.call(through, new AskMissedPeers(peer, asker), TIMEOUT).whenComplete((its, failure) -> {
             known.asking = false;
             if (failure != null) {
                 known.turn++;
