@@ -130,3 +130,16 @@ leader had been killed during a proof, and the next worker took over 20 s to app
 
 [The comparison with the inputs](bugs/pruning-trusts-a-proof-that-can-miss-an-error.md) comes on top of the proof, so it makes pruning no earlier. With it, one run of `--merge --continuous`
 on three cores of a busy machine **failed** before its restores: only one of its two merges had lost its worker. The collection had 34, 112 and 122 MB.
+
+### Without waiting for a silent voter
+
+These are all the runs of `--merge --continuous` that followed, each with heaps of 1 GiB, on a busy machine. The test is unchanged.
+
+| Build | Cores | The first merge: done at | Proved at | The exported full pruned at | The collection's days, MB | Result |
+|---|--:|--:|--:|--:|---|---|
+| 0d136f31 | 4 | 174 s | Never | Never | 35, 75, 120 | **Failed** before its restores |
+| With [samples at a majority's pace](bugs/silent-voter-slows-the-proof.md) | 8 | 98 s | 116 s | 150 s | 51, 87, 89 | **Passed** |
+| The same again | 8 | 95 s | 110 s | 161 s | 35, 80, 93 | **Failed** on disk use alone: it grew by 12.8 MB, where 10.5 are allowed |
+
+No node was down during the first proof of either run on eight cores, so they do not show that the fix helped. The last run proved and pruned in time, and its ten restores were exact.
+We did not find out what its extra bytes were.
