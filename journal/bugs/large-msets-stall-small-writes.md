@@ -27,6 +27,9 @@ and 2.8 s on 0.6.0. A heap dump held 1.5 million decoded steps: two commands in 
 | A heap of 2 GiB | 1.8 s |
 | 50,000 keys in each `MSET` | 1.0 s |
 
+On five cores, 0.7.1 reached 2.1 s. With compact object headers and earlier collections it reached 1.7 s, and its p99 was no better. That is
+one run each, and within the spread above, so the flags were not kept.
+
 **Not fixed.** A large write would have to stay packed from the gateway to the store, in place of several objects for each key.
 That is a redesign of the path of writes.
 
