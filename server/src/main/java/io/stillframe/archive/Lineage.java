@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,13 +88,47 @@ public final class Lineage {
             return chain;
         }
         for (Span span : spans) {
-            Fingerprint older = fingerprint(chain, span);
+            Fingerprint older = unlessUnreadable(() -> archive.fingerprint(chain, span, Runnable::run), restored, span);
             Fingerprint newer = older == null ? null : fingerprint(restored, span);
             if (older == null || (newer != null && !newer.equals(older))) {
                 return restored;
             }
         }
         return chain;
+    }
+
+    /** Whether some of the spans cannot be read from one of these incrementals that a restore does not need. */
+    public boolean hasNeedlessObstacle(Chain incrementals, String clusterId, List<Span> spans) {
+        Chain restored = ofRestore(clusterId);
+        Set<String> needed = Set.copyOf(restored.ids());
+        return incrementals.backups().stream()
+                .filter(backup -> !needed.contains(backup.id()))
+                .anyMatch(backup -> spans.stream()
+                        .anyMatch(span -> unlessUnreadable(() -> readThrough(backup, span), restored, span) == null));
+    }
+
+    private Manifest readThrough(Manifest backup, Span span) {
+        versions(backup, span).forEachRemaining(_ -> {});
+        return backup;
+    }
+
+    /** Null if the reading meets damage, or fails both before and after the restore's chain is read, so not for an outage. */
+    private <T> @Nullable T unlessUnreadable(Supplier<T> reading, Chain restored, Span span) {
+        try {
+            return reading.get();
+        } catch (ArchiveException failure) {
+            if (!failure.mayPass()) {
+                return null;
+            }
+            if (fingerprint(restored, span) == null) {
+                throw failure;
+            }
+        }
+        try {
+            return reading.get();
+        } catch (ArchiveException _) {
+            return null;
+        }
     }
 
     /**

@@ -773,8 +773,9 @@ class RepairTest {
         assertThat(cluster.await(() -> cluster.client.get(key(0))).value()).hasSize(33);
     }
 
-    @Test
-    void aRepairGoesRoundBackupsThatAreKnownToBeDamaged() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepairGoesRoundDamagedBackups(boolean noted) {
         form(3);
         schedule();
         node(3).cutPower();
@@ -784,7 +785,9 @@ class RepairTest {
         damageAllData();
         cluster.completed(cluster.startFull());
         awaitRound();
-        assertThat(archive.verify(null, Runnable::run).problems()).isNotEmpty();
+        if (noted) {
+            assertThat(archive.verify(null, Runnable::run).problems()).isNotEmpty();
+        }
         List<Version> before = cluster.contents();
         destroy(1, 2);
         node(3).start();
@@ -805,6 +808,36 @@ class RepairTest {
         destroy(5, 6, 7);
 
         assertThat(spanOfFirstKey(repair(usual())).historyFrom()).isEqualTo(full);
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepairDoesNotWaitForFilesThatARestoreWouldNotRead(boolean withSurvivor) {
+        form(7);
+        schedule();
+        node(7).cutPower();
+        pass(3);
+        cluster.load(KEYS, 10_000);
+        awaitRound();
+        Set<String> older = Set.copyOf(destination.files().keySet());
+        cluster.completed(cluster.startFull());
+        awaitRound();
+        List<Version> before = cluster.contents();
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == Operation.READ && name.endsWith(".data") && older.contains(name)) {
+                throw MemoryDestination.outage();
+            }
+        });
+        if (withSurvivor) {
+            destroy(5, 6);
+            node(7).start();
+        } else {
+            destroy(5, 6, 7);
+        }
+
+        repair(usual());
+
         assertThat(cluster.contents()).isEqualTo(before);
     }
 

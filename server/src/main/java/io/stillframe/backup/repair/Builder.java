@@ -147,11 +147,17 @@ final class Builder {
                                     ? load(later.get(), site::rehearse)
                                             .thenCompose(saved -> here(site.endRehearsal(saved.through())))
                                     : CompletableFuture.allOf();
-                            return finish(site, readable.thenCompose(_ -> load(later.get(), site::add)));
+                            return finish(site, readable.thenCompose(_ -> load(later.get(), site::add)))
+                                    .exceptionallyCompose(failure -> goRound(later.get(), failure));
                         }
                         // Across a gap, the backups do not say which of the survivor's keys were deleted.
                         return here(site.abandon()).thenCompose(_ -> anew());
                     });
+        }
+
+        private CompletableFuture<Founded> goRound(Chain incrementals, Throwable failure) {
+            return read(lineage -> lineage.hasNeedlessObstacle(incrementals, cluster.clusterId(), spans))
+                    .thenCompose(possible -> possible ? anew() : CompletableFuture.failedFuture(failure));
         }
 
         private CompletableFuture<Founded> anew() {
