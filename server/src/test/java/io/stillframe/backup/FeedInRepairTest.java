@@ -11,6 +11,7 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ErrorCode;
@@ -84,8 +85,42 @@ class FeedInRepairTest {
                 "the refusal", () -> assertThat(refusal).as("the refusal").isNotNull());
     }
 
+    @Test
+    void soIsOneWhoseCursorIsFromTheReleaseBefore() {
+        formOnTheReleaseBefore();
+        ChangePage given = loseNodesAheadOfTheSurvivor();
+        pass(90);
+
+        assertRefused(() -> pageAfter(given));
+    }
+
+    @Test
+    void aCursorOverKeysThatWereNeverRepairedOutlastsAnUpgrade() {
+        formOnTheReleaseBefore();
+        ChangePage given = firstPage(now(), 1);
+        for (TestNode node : cluster.nodes) {
+            node.cutPower();
+            node.release = Release.CURRENT;
+            node.start();
+            pass(10);
+        }
+        cluster.write(List.of(key(1)), 10);
+
+        assertThat(changesFrom(given)).extracting(Version::key).containsExactly(key(1));
+    }
+
+    private void formOnTheReleaseBefore() {
+        form(3);
+        cluster.nodes.forEach(node -> node.release = Release.V0_7_0);
+        cluster = cluster.replace(new Admin.Init());
+    }
+
     private ChangePage pageBeyondARepair() {
         form(3);
+        return loseNodesAheadOfTheSurvivor();
+    }
+
+    private ChangePage loseNodesAheadOfTheSurvivor() {
         pass(3);
         SimMachine survivor = node(3).process().machine();
         node(3).cutPower();
@@ -97,6 +132,7 @@ class FeedInRepairTest {
         assertThat(given.versions()).hasSize(1);
         node(1).cutPower();
         node(2).cutPower();
+        node(3).release = Release.CURRENT;
         node(3).start();
 
         assertThat(repair(null, 1, 2).openedAt()).isLessThan(start);

@@ -90,7 +90,7 @@ public final class ChangeFeed {
         }
         FeedCursor cursor = call.cursor() == null
                 ? new FeedCursor(span, call.from())
-                : FeedCursor.parse(call.cursor(), cluster.clusterId(), span);
+                : FeedCursor.parse(call.cursor(), cluster.clusterId(), span, cluster.hasReached(Release.V0_7_1));
         long oldest = clock.oldest().getAsLong();
         if (cursor.frontier.lowest() < oldest) {
             throw new StillframeException(ErrorCode.TOOOLD, """

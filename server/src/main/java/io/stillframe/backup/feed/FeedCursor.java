@@ -62,7 +62,8 @@ final class FeedCursor {
         resolved = frontier.lowest();
     }
 
-    static FeedCursor parse(String text, String clusterId, Span span) {
+    /** One of the first format counts as having met no repair, once the cluster is {@code upgraded} and gives no more such. */
+    static FeedCursor parse(String text, String clusterId, Span span, boolean upgraded) {
         ByteReader in = new ByteReader(checkedContents(text));
         long format = in.readVarint();
         if (format != FORMAT && format != FIRST_FORMAT) {
@@ -80,8 +81,9 @@ final class FeedCursor {
         boolean begun = position != null && in.readBoolean();
         long startedAt = format == FORMAT ? in.readLong() : 0;
         long resolved = format == FORMAT ? in.readLong() : to;
-        Frontier repairs =
-                format == FORMAT ? Frontier.read(new ByteReader(in.readBytes()), span) : new Frontier(span, 0);
+        Frontier repairs = format == FORMAT
+                ? Frontier.read(new ByteReader(in.readBytes()), span)
+                : new Frontier(span, upgraded ? 1 : 0);
         FeedCursor cursor = new FeedCursor(Frontier.read(in, span), repairs, to);
         if ((position != null && !span.contains(position)) || cursor.frontier.highest() > to) {
             throw damaged();
