@@ -48,6 +48,7 @@ final class CpuShortage implements AutoCloseable {
     record Shortage(long delayNanos, boolean refusesLeases) {}
 
     private final Agent agent;
+    private final Handicaps handicaps;
     private final Loop loop;
     private final RangeHost ranges;
     private final Pulse pulse;
@@ -65,8 +66,9 @@ final class CpuShortage implements AutoCloseable {
     private long lastShortNanos;
 
     /** It lives on the control loop. */
-    CpuShortage(Agent agent, Loop idleLoop, RangeHost ranges) {
+    CpuShortage(Agent agent, Handicaps handicaps, Loop idleLoop, RangeHost ranges) {
         this.agent = agent;
+        this.handicaps = handicaps;
         this.loop = agent.loop();
         this.ranges = ranges;
         Arrays.fill(windows, new Pulse.Window(0, 0));
@@ -151,7 +153,6 @@ final class CpuShortage implements AutoCloseable {
 
     private void setShedding(boolean sheds) {
         shedding = sheds;
-        ranges.setTooSlowToHandOver(sheds);
-        agent.setShortOfCpu(sheds);
+        handicaps.set(Handicaps.Kind.SHORT_OF_CPU, sheds);
     }
 }

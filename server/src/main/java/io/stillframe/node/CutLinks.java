@@ -60,6 +60,7 @@ final class CutLinks implements AutoCloseable {
     }
 
     private final Agent agent;
+    private final Handicaps handicaps;
     private final Loop loop;
     private final Supplier<CompletableFuture<Absences>> absences;
     private final Loop.Timer timer;
@@ -71,8 +72,9 @@ final class CutLinks implements AutoCloseable {
     private final Map<Integer, Long> seenWellAtNanos = new TreeMap<>();
     private Set<Integer> cut = Set.of();
 
-    CutLinks(Agent agent, Supplier<CompletableFuture<Absences>> absences) {
+    CutLinks(Agent agent, Handicaps handicaps, Supplier<CompletableFuture<Absences>> absences) {
         this.agent = agent;
+        this.handicaps = handicaps;
         this.loop = agent.loop();
         this.absences = () -> Futures.on(loop, absences.get());
         agent.handle(AskMissedPeers.class, Role.NODE, this::answer);
@@ -107,7 +109,7 @@ final class CutLinks implements AutoCloseable {
 
     private void review(Absences own) {
         long nowNanos = loop.nanoTime();
-        List<Integer> goBetweens = reached(own);
+        List<Integer> goBetweens = own.reached();
         askedByAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > EVIDENCE_NANOS);
         List<Integer> unheard = unheard(own);
         missed.keySet().retainAll(unheard);
@@ -152,7 +154,7 @@ final class CutLinks implements AutoCloseable {
         if (!cut.equals(seenWellAtNanos.keySet())) {
             cut = new TreeSet<>(seenWellAtNanos.keySet());
             LOG.info("The peers that only others can reach are now {}", cut);
-            agent.setCutFromAPeer(!cut.isEmpty());
+            handicaps.set(Handicaps.Kind.CUT_LINK, !cut.isEmpty());
         }
     }
 
@@ -167,16 +169,10 @@ final class CutLinks implements AutoCloseable {
 
     private boolean missesFew(Absences own) {
         // A node without replicas has no peers, but is reached by the go-between that asks it.
-        int others = Math.max(1, reached(own).size());
+        int others = Math.max(1, own.reached().size());
         long mayBeUp = unheard(own).stream()
                 .filter(peer -> !(missed.get(peer) instanceof Missed known && known.failuresInARow > others))
                 .count();
         return 2 * mayBeUp <= others + 1;
-    }
-
-    private static List<Integer> reached(Absences absences) {
-        return absences.heard().stream()
-                .filter(node -> !absences.silent().contains(node))
-                .toList();
     }
 }

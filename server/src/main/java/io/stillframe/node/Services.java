@@ -52,6 +52,7 @@ final class Services implements AgentConfig.Host {
     private final ReplicaAudit audit;
     private final SilentPeers silentPeers;
     private final CutLinks cutLinks;
+    private final LargePackets largePackets;
     private final CpuShortage cpuShortage;
     private final FullPeers fullPeers;
     private final FrontDoor frontDoor;
@@ -121,8 +122,10 @@ final class Services implements AgentConfig.Host {
                 () -> BackupHistory.of(jobs),
                 config.listener()::onUnusableDisk);
         silentPeers = new SilentPeers(config, loop, caller, replicas, agent);
-        cpuShortage = new CpuShortage(agent, environment.newLoop("pulse"), ranges);
-        cutLinks = new CutLinks(agent, replicas.ranges()::absences);
+        Handicaps handicaps = new Handicaps(agent, ranges);
+        cpuShortage = new CpuShortage(agent, handicaps, environment.newLoop("pulse"), ranges);
+        cutLinks = new CutLinks(agent, handicaps, replicas.ranges()::absences);
+        largePackets = new LargePackets(agent, replicas, handicaps);
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
         ranges.watchFullDisks(frontDoor::hasFullDisk);
@@ -166,6 +169,7 @@ final class Services implements AgentConfig.Host {
         governor.close();
         silentPeers.close();
         cutLinks.close();
+        largePackets.close();
         cpuShortage.close();
         client.close();
     }

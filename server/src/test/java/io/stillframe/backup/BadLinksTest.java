@@ -83,10 +83,20 @@ class BadLinksTest {
         simulator.network().limitFramesFrom(holder.process().machine(), 1500);
         cluster.write(List.of(TestCluster.key(0)), 10);
 
-        KnownIssue.expectedToFail(
-                "did not answer",
-                () -> assertThatCode(() -> cluster.write(List.of(TestCluster.key(0)), 3000))
-                        .doesNotThrowAnyException());
+        cluster.write(List.of(TestCluster.key(0)), 3000);
+
+        pass(30);
+        assertThat(range().leader()).isNotEqualTo(holder.id());
+        AsyncClient client = cluster.newClient(_ -> ClientOptions.of(follower.address()));
+        assertThat(cluster.await(() -> client.call(new Admin.GetStatus(), Duration.ofSeconds(30)))
+                        .warnings())
+                .satisfiesOnlyOnce(warning -> assertThat(warning).contains("MTU"));
+
+        simulator.network().limitFramesFrom(holder.process().machine(), Integer.MAX_VALUE);
+        pass(30);
+        cluster.call(new Admin.MoveLease(TestCluster.key(0), holder.id()));
+        pass(10);
+        assertThat(range().leader()).isEqualTo(holder.id());
     }
 
     private Admin.RangeInfo range() {

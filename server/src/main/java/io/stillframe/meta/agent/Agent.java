@@ -76,8 +76,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private RangeSurvey survey = new RangeSurvey();
     private @Nullable Leader leader;
     private boolean stopping;
-    private boolean cutFromAPeer;
-    private boolean shortOfCpu;
+    private boolean handicapped;
     private boolean refusingLeases;
 
     /** Call it on the control loop. */
@@ -203,13 +202,9 @@ public final class Agent implements Cluster, AutoCloseable {
         reporter.hurry();
     }
 
-    /** While a peer that is well cannot reach this node, it refuses leases. */
-    public void setCutFromAPeer(boolean cut) {
-        cutFromAPeer = cut;
-    }
-
-    public void setShortOfCpu(boolean isShort) {
-        shortOfCpu = isShort;
+    /** A node with a handicap refuses leases. */
+    public void setHandicapped(boolean hasHandicap) {
+        handicapped = hasHandicap;
     }
 
     public boolean refusesLeases() {
@@ -423,8 +418,7 @@ public final class Agent implements Cluster, AutoCloseable {
 
     private void tick() {
         boolean refuse = isHalting()
-                || cutFromAPeer
-                || shortOfCpu
+                || handicapped
                 || state() != NodeStatus.State.ACTIVE
                 || config.host().diskUse().full();
         if (refuse != refusingLeases) {

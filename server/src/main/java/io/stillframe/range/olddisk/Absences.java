@@ -10,4 +10,9 @@ import java.util.List;
  * @param heard those that it has lately heard from
  * @param accusers those that have shown its disk to be old, and so will never give their word
  */
-public record Absences(List<Integer> silent, List<Integer> awaited, List<Integer> heard, List<Integer> accusers) {}
+public record Absences(List<Integer> silent, List<Integer> awaited, List<Integer> heard, List<Integer> accusers) {
+    /** Those that it hears, and that answer. */
+    public List<Integer> reached() {
+        return heard.stream().filter(node -> !silent.contains(node)).toList();
+    }
+}

@@ -79,6 +79,11 @@ final class PeerLink {
         return true;
     }
 
+    /** Whether the peer greeted, and then stopped answering. */
+    boolean hasStalled() {
+        return greeted && silence.isHopeless(DEAD_TICKS);
+    }
+
     void close() {
         connection.close();
     }

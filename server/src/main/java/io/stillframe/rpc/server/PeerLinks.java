@@ -8,6 +8,7 @@ import io.stillframe.rpc.Silence;
 import io.stillframe.runtime.Loop;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class PeerLinks implements AutoCloseable {
     private final IntFunction<@Nullable String> addressOf;
     private final Map<Target, Dialled> links = new ConcurrentHashMap<>();
     private final Set<Integer> tooOld = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
     private final Loop.Timer ticker;
     private volatile boolean closed;
 
@@ -53,6 +55,13 @@ public final class PeerLinks implements AutoCloseable {
         return tooOld.contains(node);
     }
 
+    /** The nodes to which a link has stalled since the last call. Any thread may ask. */
+    public Set<Integer> takeStalled() {
+        Set<Integer> taken = new TreeSet<>(stalled);
+        stalled.removeAll(taken);
+        return taken;
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -66,7 +75,11 @@ public final class PeerLinks implements AutoCloseable {
             dialled.link.close();
             return false;
         }
-        return dialled.link.tick();
+        boolean lasts = dialled.link.tick();
+        if (!lasts && dialled.link.hasStalled()) {
+            stalled.add(target.node);
+        }
+        return lasts;
     }
 
     private @Nullable Dialled open(Target target) {
