@@ -11,6 +11,8 @@
 | 0.5.0 | Two nodes killed | "no answer in 20000 ms: lost the connection to ...: Connection reset by peer", among other messages |
 | 0.5.0 | All three killed | The same |
 
+Before 0.7.1, connections between three nodes were reset too, 62 times in 30 s, while six Redis clients wrote 256 KiB values. All 672 small writes succeeded within 0.2 s.
+
 We also read the client's path from a closed connection to the retry, and found no way for a request to miss its wake-up.
 
 **Likely cause, not shown.** The message names the last trouble that the request itself met, and a search for a leader does not replace it. So it is also what

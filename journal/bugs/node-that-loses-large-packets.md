@@ -1,6 +1,6 @@
 # A node that loses only large packets keeps its leases
 
-**Found by** the tester of old leads. It is open.
+**Found by** the tester of old leads.
 
 **How it showed.** One node of three lost its packets of over 1,500 bytes, as behind a switch port with the wrong MTU. The ranges that it
 led fell from about 370 writes in 20 s to ten at most, and the other nodes' clients got `UNKNOWN` or `UNAVAILABLE`. No answer was wrong.
@@ -8,8 +8,17 @@ led fell from about 370 writes in 20 s to ten at most, and the other nodes' clie
 **Cause, by reading.** `PeerLink` opens a silent link anew, and greetings, heartbeats and votes are small. So the node stays live, and keeps or
 wins back its leases. `CutLinks` sees only peers that are wholly silent, and `Leadership.tick` does not resign when nothing commits.
 
-**No fix was tried.** A leader that resigned for lack of commits would also do so under overload or with slow disks, and its longer log could
-win it the next election. `LeaseShedder` needs an heir that has the whole log, and the large entry never reaches one. A cure needs evidence
-that tells this fault from slowness, such as padded probes that are lost while small ones return.
+**Rejected.** A leader that resigned for lack of commits would also do so under overload or with slow disks.
 
-**Test.** `BadLinksTest.aRangeTakesWritesWhileItsLeaseholderLosesLargePackets` is expected to fail.
+**Fix.** When a link stalls between nodes that hear each other, both send each peer a small probe, and then one of 16 KiB (`LargePackets`).
+A node that twice loses only the large ones, to most peers and at least two, resigns its leases and refuses new ones. `status` names it.
+It probes again after 20 s. Without that rest, its warning did not reach `status`.
+
+**A mixed cluster** does not probe until all nodes are upgraded.
+
+**Test.** `BadLinksTest.aRangeTakesWritesWhileItsLeaseholderLosesLargePackets`. In one run of three real processes on busy cores, only the
+faulty node blamed itself, and writes resumed after about 12 s.
+
+**Cost.** A lost probe blocks the connection for calls between two nodes until it is opened anew.
+
+**Left.** In that run, 2 of the next 1,081 writes had no answer within 2 s. That was not traced. Loss on a single link moves no lease.

@@ -102,8 +102,8 @@ final class CutLinks implements AutoCloseable {
     /** A node that has just woken reaches one peer before the next, and that is no cut. */
     private List<Integer> missedForAWhile(Absences own) {
         return unheard(own).stream()
-                .filter(peer -> missed.get(peer) instanceof Missed known
-                        && loop.nanoTime() - known.sinceNanos >= PERIOD.toNanos())
+                .filter(peer ->
+                        missed.containsKey(peer) && loop.nanoTime() - missed.get(peer).sinceNanos >= PERIOD.toNanos())
                 .toList();
     }
 
@@ -171,7 +171,7 @@ final class CutLinks implements AutoCloseable {
         // A node without replicas has no peers, but is reached by the go-between that asks it.
         int others = Math.max(1, own.reached().size());
         long mayBeUp = unheard(own).stream()
-                .filter(peer -> !(missed.get(peer) instanceof Missed known && known.failuresInARow > others))
+                .filter(peer -> !(missed.containsKey(peer) && missed.get(peer).failuresInARow > others))
                 .count();
         return 2 * mayBeUp <= others + 1;
     }
