@@ -11,8 +11,11 @@ import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.UserCalls;
+import io.stillframe.meta.calls.Internal;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.range.RangeChange;
 import io.stillframe.rpc.Errand;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
@@ -67,6 +70,29 @@ class LateCommandsTest {
         long id = cluster.call(CREATE).schedule();
         undoDuringAPause(new ScheduleCalls.PauseSchedule(id), new ScheduleCalls.ResumeSchedule(id, false));
         assertThat(schedules()).singleElement().matches(schedule -> !schedule.paused());
+    }
+
+    @Test
+    void theStepThatAFormerLeaderSentToARangeDoesNothingIfItComesLate() {
+        form(Release.CURRENT);
+        cluster.set("placement.balance", "off");
+        Key key = Key.of("k");
+        cluster.place(key, List.of(follower.id()));
+        Admin.SplitRanges split = new Admin.SplitRanges(List.of(key));
+        whenSent(new Internal.ChangeRange(0, new RangeChange.Split(key, 0, true)), 0, () -> {
+            cluster.simulator.network().block(leader.machine, follower.machine);
+            leader.freeze(Duration.ofHours(1));
+        });
+        Errand.once(split, wayTo(leader));
+        cluster.runFor(PAUSE);
+        Admin.ListRanges list = new Admin.ListRanges(Key.EMPTY);
+        assertThat(cluster.result(cluster.send(follower, list)).ranges()).hasSize(1);
+
+        cluster.simulator.network().heal();
+        cluster.runFor(PAUSE);
+
+        var ranges = cluster.result(cluster.send(follower, list)).ranges();
+        KnownIssue.expectedToFail("but was: 2", () -> assertThat(ranges).hasSize(1));
     }
 
     @Test
