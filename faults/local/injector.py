@@ -7,20 +7,25 @@ import itertools
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
+from collections.abc import Iterator
 
 from faults.local import disks
 from faults.local.cluster import HEAL_SECONDS, FaultyNode
 from faults.local.tripwire import tripwire
+from faults.recorder import keyspace
 from faults.recorder.reshaper import Reshaper
 from faults.recorder.settings import Settings
+from harness import resp
 from harness.waits import Failed, persist
 
 # Its peers must have missed it for three seconds.
 DEAD_BEFORE_REBOOT_SECONDS = 8
 # Longer than the receipts of writes last.
 LONG_OUTAGE_SECONDS = 40
+REPLAY_SECONDS = 12
 
 
 class Injector:
@@ -48,10 +53,47 @@ class Injector:
         for _ in range(2):
             reshaper.split()
             reshaper.merge()
-        self.kill(victims, lasts=lambda: time.sleep(LONG_OUTAGE_SECONDS))
+        cli, boundary = self._cluster.cli, self._leave_slow_replay(victims[0])
+        merge = [cli.program, "range", "merge", boundary, *cli.cluster_options()]
+        with subprocess.Popen(merge, stdout=subprocess.PIPE) as merging:
+            # A merge makes the nodes flush, so there is no time for the command to exit.
+            if not merging.stdout.readline():
+                raise Failed(f"the ranges at {boundary} did not merge")
+            self.kill(victims, lasts=lambda: time.sleep(LONG_OUTAGE_SECONDS))
         victims[0].await_listening(HEAL_SECONDS)
         time.sleep(random.uniform(0, 1))
         self.kill(victims)
+
+    def _leave_slow_replay(self, node: FaultyNode) -> str:
+        """A range gets writes that are slow to apply and store nothing, and splits. Returns its new half's end."""
+        stem = f"replay/{keyspace.unique()}/"
+        cli, key = self._cluster.cli, stem + "a"
+        cli("range", "split", stem, stem + "c", stem + "d")
+        slow = [("MULTI",), ("SET", key, "x" * 400_000), *[("APPEND", key, "x")] * 600, ("DEL", key), ("EXEC",)]
+        with self._repeating(slow, [node] * 2):
+            time.sleep(REPLAY_SECONDS)
+        cli("range", "split", stem + "b")
+        return stem + "c"
+
+    @contextlib.contextmanager
+    def _repeating(self, commands: list[tuple[str, ...]], nodes: list[FaultyNode]) -> Iterator[None]:
+        """For the length of a `with` block, sends the commands to each node without a pause. They are not recorded."""
+        ended, tls = threading.Event(), resp.tls_context(self._cluster.cli.certs)
+
+        def repeat(node: FaultyNode) -> None:
+            while not ended.is_set():
+                try:
+                    resp.ask(node.redis_address, tls, commands)
+                except Failed:
+                    ended.wait(0.1)
+
+        with concurrent.futures.ThreadPoolExecutor(len(nodes)) as threads:
+            repeats = threads.map(repeat, nodes)
+            try:
+                yield
+            finally:
+                ended.set()
+            list(repeats)
 
     def power_cut(self, victims):
         if pattern := disks.await_file_change(random.choice(victims).folder, seconds=5):
@@ -211,13 +253,17 @@ class Injector:
         [node] = victims
         cli, old_id = self._cluster.cli, self._cluster.id_of(node)
         cli("node", "drain", old_id, timeout=HEAL_SECONDS)
-        cli("node", "remove", old_id)
+        others = [other for other in self._cluster.nodes if other is not node]
 
         def require_stop() -> None:
             if node.is_running():
                 raise Failed(f"{node.folder.name} was removed, but still runs")
 
-        persist(require_stop, HEAL_SECONDS)
+        # For the time they ask every node, and so they call this one as it closes.
+        with self._repeating([("SF.NOW",)], others * 2):
+            cli("node", "remove", old_id)
+            persist(require_stop, HEAL_SECONDS)
+        self._cluster.require_serving(others)
         node.stop()
         disks.erase(node.folder)
         node.start()

@@ -14,7 +14,7 @@ The 3 s for replies come afterwards, so a last `EXEC` is answered too. Other con
 
 **A mixed cluster.** Each node closes its own connections. A node of 0.7.0 still has the bug at the stop that upgrades it.
 
-**Tests.** `ClosingTest.aNodeThatStopsLetsATransactionEndAndStartsNothingAfterIt`, and two beside it for the bound.
+**Tests.** `ClosingTest.aNodeThatStopsLetsATransactionEndAndStartsNothingAfterIt`, and two beside it for the bound. The tester's script had failed at its first or second restart, and now passed its one run of six.
 
 **Cost.** A stop takes up to 5 s longer if a client sits on a watch.
 
