@@ -124,7 +124,7 @@ class FeedInRepairTest {
         pass(3);
         SimMachine survivor = node(3).process().machine();
         node(3).cutPower();
-        survivor.setWallError(Duration.ofSeconds(-60));
+        survivor.setWallError(Duration.ofMinutes(-1));
         pass(120);
         long start = now();
         cluster.write(List.of(key(0)), 10);
