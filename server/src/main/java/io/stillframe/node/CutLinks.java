@@ -46,7 +46,7 @@ final class CutLinks implements AutoCloseable {
 
     /** What is known of a peer that this node does not hear. */
     private static final class Missed {
-        final long sinceNanos;
+        long sinceNanos;
 
         /** It stays with a go-between that reaches the peer. */
         int turn;
@@ -142,8 +142,11 @@ final class CutLinks implements AutoCloseable {
                 known.failuresInARow++;
                 return;
             }
-            known.failuresInARow = 0;
-            if (mayGiveWay && its.nodes().contains(agent.nodeId()) && missed.containsKey(peer)) {
+            if (known.failuresInARow > 0) {
+                // The peer may just have come back, and reaches one node before the next.
+                known.failuresInARow = 0;
+                known.sinceNanos = loop.nanoTime();
+            } else if (mayGiveWay && its.nodes().contains(agent.nodeId()) && missed.containsKey(peer)) {
                 seenWellAtNanos.put(peer, loop.nanoTime());
                 act();
             }
