@@ -200,8 +200,10 @@ final class Fitness {
         if (word != null) {
             return Availability.AVAILABLE;
         }
-        boolean awaited = nowNanos() - wordlessSinceNanos(range) <= ELECTION_NANOS
-                || range.voters().stream().anyMatch(this::owesNews);
+        long wordlessNanos = nowNanos() - wordlessSinceNanos(range);
+        boolean awaited = range.voters().stream()
+                .filter(members::isLive)
+                .anyMatch(voter -> wordlessNanos - members.silentNanos(voter) <= ELECTION_NANOS || owesNews(voter));
         return awaited ? Availability.UNKNOWN : Availability.UNAVAILABLE;
     }
 

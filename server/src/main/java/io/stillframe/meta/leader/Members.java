@@ -228,7 +228,7 @@ final class Members {
         return listenedNanos + Math.min(loop.nanoTime() - reviewedNanos, REVIEW_GAP_NANOS_MAX);
     }
 
-    private long silentNanos(int id) {
+    long silentNanos(int id) {
         Heard last = heard.get(id);
         return loop.nanoTime() - (last == null ? termStartNanos : last.lastNanos());
     }
