@@ -77,6 +77,11 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [What the survivors of a loss cannot know](doubt-after-a-repair.md) | Clocks, users, settings and jobs that a survivor cannot vouch for |
 | [Rights as a lease](rights-as-a-lease.md) | How long a cut-off node serves named users |
 | [Waiting for keys](waiting-for-keys.md) | Contention without refusals |
+| [Following a transaction](following-a-transaction.md) | A client's writes behind its transactions in flight |
+| [Reads that rest on no clock](confirmed-reads.md) | Why followers confirm every read |
+| [Taking a load's versions back](taking-versions-back.md) | How a cancelled load leaves no trace |
+| [A review of the loosened checks](review-of-loosened-checks.md) | Verdicts on checks that had been relaxed |
+| [Do `long-outage` and `remove` catch the bugs that they are for?](faults-for-replay-and-removal.md) | Two faults that have yet to catch an error |
 | [The time that clients are shown](time-after-an-outage.md) | No answer from a guess at the time |
 
 ## Storage

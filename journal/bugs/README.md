@@ -52,7 +52,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A dry run miscounted keys that had expired](dry-run-miscounts-keys-that-have-expired.md)
 - [A backup during a rollback showed keys that had expired](backup-during-a-rollback-shows-expired-keys.md)
 - **Open:** [A promotion at once read every key twice](promotion-at-once-reads-every-key-twice.md)
-- **Open:** [A restore has no hold in its first step](restore-is-pruned-while-it-prepares.md)
+- [A restore has no hold in its first step](restore-is-pruned-while-it-prepares.md)
 - **Open:** [A rollback filled the disk, and could not be cancelled](rollback-fills-the-disk-and-cannot-be-cancelled.md)
 - **Open:** [Two hung restores held up a healthy one](two-hung-restores-hold-up-a-healthy-one.md)
 - [A cancelled rollback stayed closed while its share hung](cancelled-rollback-stays-closed-on-a-hung-share.md)
@@ -70,7 +70,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A restore never got past a key whose history took a minute to read](restore-never-gets-past-a-hot-key.md)
 - [A restore of the newest state skipped a damaged newer backup](restore-of-the-newest-skips-a-damaged-newer-backup.md)
 - [A restore waited for ever after a fold, beside an old unreadable manifest](restore-waits-after-a-fold-beside-an-unreadable-manifest.md)
-- **Open:** [A rollback counted a dead node's disk, and filled one that was needed](rollback-counts-a-dead-nodes-disk.md)
+- [A rollback counted a dead node's disk, and filled one that was needed](rollback-counts-a-dead-nodes-disk.md)
 - [A rollback was refused beside an almost full disk](rollback-refused-beside-an-almost-full-disk.md)
 - [A second `init --restore` kept the settings of the one that was cancelled](second-init-restore-keeps-the-first-ones-settings.md)
 - [A second `init --restore` reset a setting that the operator had made](second-init-restore-resets-an-operators-setting.md)
@@ -80,6 +80,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Schedules and continuous backup
 
+- [A schedule exported a pruned period again](schedule-exports-a-pruned-period-again.md)
+- [A schedule built on a full that was noted as damaged](schedule-builds-on-a-full-noted-as-damaged.md)
 - [A scheduled merge of a long chain killed every node](scheduled-merge-of-a-long-chain-kills-every-node.md)
 - [A paused schedule pruned after a restart](paused-schedule-prunes-after-a-restart.md)
 - **Open:** [Continuous backup stalls after an import](continuous-backup-stalls-after-an-import.md)
@@ -113,9 +115,11 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- **Open:** [A fingerprint of 0.7.0 cannot be compared once its chain is gone](old-fingerprint-cannot-be-compared-once-its-chain-is-gone.md)
+- [A former key skipped the comparison of a merged full](former-key-skips-the-comparison-of-a-merged-full.md)
 - [Verifying one backup erased another one's note of damage](verify-of-one-backup-erases-another-ones-damage-note.md)
 - [An archived input was reported as a damaged merge](archived-input-is-reported-as-a-damaged-merge.md)
-- [Pruning trusted a proof that can miss an error](pruning-trusts-a-proof-that-can-miss-an-error.md)
+- **Open:** [Pruning trusted a proof that can miss an error](pruning-trusts-a-proof-that-can-miss-an-error.md)
 - [Pruning left a held backup to a damaged full](pruning-leaves-a-held-backup-to-a-damaged-full.md)
 - [Pruning cut off a held backup that followed rounds](pruning-cuts-off-a-held-backup-that-followed-rounds.md)
 - [A merge took an older moment than the newest](merge-takes-an-older-moment-than-the-newest.md)
@@ -141,7 +145,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [One failed merge stopped later merges and all pruning](failed-merge-stops-later-merges-and-pruning.md)
 - [`backup delete` trusted a wider incremental that it had not read](delete-trusts-an-unread-wider-incremental.md)
 - [A copy that was made beside a backup restored an older state](copy-made-beside-a-backup-restores-an-older-state.md)
-- **Open:** [Hung backups of large values held up a healthy one](hung-backup-of-large-values-holds-up-a-healthy-one.md)
+- [Hung backups of large values held up a healthy one](hung-backup-of-large-values-holds-up-a-healthy-one.md)
 - **Open:** [With 1,020 nodes, four backups overloaded the metadata leader](several-backups-overload-the-metadata-leader.md)
 - [An adoption on a flapping share hid every backup](adoption-on-a-flapping-share-hides-every-backup.md)
 - [A backup or restore of a moment before a recovery was complete and empty](backup-as-of-before-a-recovery-is-empty.md)
@@ -225,7 +229,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A guarded debit overtook its client's earlier write](guarded-debit-overtakes-an-earlier-write.md)
 - [An `EXEC` was applied twice after a merge](exec-is-applied-twice-after-a-merge.md)
 - [An applied write got `TOOLARGE` after a merge](applied-write-gets-toolarge-after-a-merge.md)
-- **Open:** [During an upgrade, a write that had to be refused took 20 s and ended as `UNKNOWN`](refused-write-ends-unknown-during-an-upgrade.md)
+- [During an upgrade, a write that had to be refused took 20 s and ended as `UNKNOWN`](refused-write-ends-unknown-during-an-upgrade.md)
 - **Open:** [A write that returned over 16 KiB got UNKNOWN in a failover](failover-gives-unknown-for-writes-that-return-values.md)
 - [An abandoned put wrote the caller's next value](abandoned-put-writes-the-next-value.md)
 - [The first write to a restarted node could not ride out a failover](first-write-to-a-restarted-node-expires-at-once.md)
@@ -246,7 +250,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 - [A scan showed keys that had expired in an outage](scan-shows-keys-that-expired-in-an-outage.md)
 - [A payment landed after `SF.NOW` had passed its deadline](payment-lands-after-now-has-passed-its-deadline.md)
-- **Open:** ["Now" waits for a range that full disks have stopped](now-waits-for-a-range-that-full-disks-have-stopped.md)
+- ["Now" waits for a range that full disks have stopped](now-waits-for-a-range-that-full-disks-have-stopped.md)
 - [`SF.NOW` ran ahead behind a slow link](now-runs-ahead-on-a-slow-link.md)
 - [A get waited for a leader that had no time](get-waits-for-a-leader-that-has-no-time.md)
 - [A feed skipped writes after a power cut with slow clocks](feed-skips-writes-after-a-power-cut-with-slow-clocks.md)
@@ -278,6 +282,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Identity, names and joining
 
+- [Each job read the manifests of rounds that had piled up](jobs-read-the-manifests-of-replaced-rounds.md)
 - [A voter that was taken for replaced was not followed to a new address](replaced-voter-is-not-followed-to-a-new-address.md)
 - [A replaced node of an earlier release was readmitted, and crashed](replaced-node-of-an-earlier-release-is-readmitted.md)
 - [A removed node of 0.6.0 never stopped](removed-node-of-0.6.0-never-stops.md)
@@ -305,14 +310,15 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Damaged and full disks
 
+- [A full disk stayed full for minutes after the runbook's deletes](full-disk-stays-full-long-after-deletes.md)
 - [Held values filled a small disk](held-values-fill-a-small-disk.md)
 - [Pipelined EXPIREs filled every disk for good](pipelined-expires-fill-every-disk-for-good.md)
 - [A nearly full disk ended a schedule's hold before its history was saved](full-disk-ends-a-schedules-hold.md)
 - [A page in memory hid the damage at which a replica had stopped](page-in-memory-hides-damage.md)
 - **Open:** [Damage in the log cost the whole node at once](damaged-logs-cost-whole-nodes.md)
 - **Open:** [One write of a damaged key stops a range of one replica](one-write-stops-a-lone-range.md)
-- **Open:** [A split beside a stalled replica left its right half without a majority](split-beside-a-stalled-replica.md)
-- **Open:** [A stalled replica's log grows without a limit of its own](stalled-replica-fills-the-disk.md)
+- [A split beside a stalled replica left its right half without a majority](split-beside-a-stalled-replica.md)
+- [A stalled replica's log grows without a limit of its own](stalled-replica-fills-the-disk.md)
 - [The comparison of replicas could report a false difference](audit-can-report-a-false-mismatch.md)
 - [A blocked log left a metadata leader that did nothing](blocked-log-output-leaves-a-dead-metadata-leader.md)
 - [Beside one cut link, a bad block on the leaseholder stopped its range](cut-link-keeps-the-lease-on-a-damaged-replica.md)
@@ -323,7 +329,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Every replica of a range is taken out of service](every-replica-of-a-range-is-said-to-differ.md)
 - [A leader that nothing can check is copied](uncompared-leader-is-copied.md)
 - [Damage in flushed log still cost a node at once, in two ways](flushed-log-damage-still-stops-the-cluster.md)
-- **Open:** [A full disk could not be cleared while the log had one entry](full-disk-cannot-be-cleared-with-one-log-entry.md)
+- [A full disk could not be cleared while the log had one entry](full-disk-cannot-be-cleared-with-one-log-entry.md)
 - [With two full followers, one gave up a sound replica](full-follower-gives-up-a-replica-beside-another.md)
 - [A follower that had filled its disk never recovered](full-follower-never-recovers-after-deletes.md)
 - [A node with a hung disk, or that nobody could call, counted as whole](hung-disk-counts-as-whole-for-ever.md)
@@ -337,11 +343,11 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Sound disks were taken for copies after a peer's absence](sound-disks-taken-for-copies-after-an-absence.md)
 - [RocksDB's list of tables: a torn write was damage, and damage a torn write](torn-manifest-sets-a-sound-store-aside.md)
 - [Two bad blocks in different ranges stopped the whole cluster](two-bad-blocks-stop-the-whole-cluster.md)
-- **Open:** [Damage across an idle log's last two batches passed for a torn write](wiped-end-of-an-idle-log.md)
+- [Damage across an idle log's last two batches passed for a torn write](wiped-end-of-an-idle-log.md)
 
 ## Placement and bad links
 
-- **Open:** [One cut link keeps a dead node's replica from being rebuilt](cut-link-holds-up-a-repair.md)
+- [One cut link keeps a dead node's replica from being rebuilt](cut-link-holds-up-a-repair.md)
 - **Open:** [A frozen zone gave long stalls, and refusals at the healthy nodes](frozen-zone-stalls-and-refuses-at-healthy-nodes.md)
 - **Open:** [A node that loses only large packets keeps its leases](node-that-loses-large-packets.md)
 - **Open:** [One cut link gave errors to the clients of two nodes](one-cut-link-fails-two-nodes-clients.md)
@@ -386,10 +392,20 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Range repair
 
+- [A standby kept the lost writes of a backup that was deleted before a repair](standby-keeps-writes-of-a-backup-deleted-before-a-repair.md)
+- [A second repair brings back lost writes](second-repair-brings-back-writes-noted-as-lost.md)
+- [A repair sticks to files that a restore does not need](repair-sticks-to-files-that-a-restore-does-not-need.md)
+- [A repair sticks to a damaged backup](repair-sticks-to-a-damaged-backup.md)
+- [A repair refuses a read-only collection](repair-refuses-a-read-only-collection.md)
+- [A repair deletes complete rounds that the log lacks](repair-deletes-complete-rounds-beyond-the-log.md)
+- [A repair beside a rollback stops backups](repair-beside-a-rollback-stops-backups.md)
+- [Merged fulls ignored the notes of lost writes](merged-fulls-ignore-lost-writes.md)
+- [A merged full in a repair's window blocked all restores](merged-full-in-a-repairs-window-blocks-all-restores.md)
+- [A cursor of 0.7.0 goes on over lost writes](cursor-of-0.7.0-goes-on-over-lost-writes.md)
 - [A restore whose cancel was lost ran on after a repair](restore-whose-cancel-was-lost-runs-on-after-a-repair.md)
 - [A repair locked its named admin out halfway](repair-locks-its-named-admin-out-halfway.md)
 - [A repair beside a node of 0.7.0 suspended nobody](repair-beside-an-old-node-suspends-nobody.md)
-- **Open:** [A last node's bad block outlasts every repair](last-node-with-a-bad-block-is-never-repaired.md)
+- [A last node's bad block outlasts every repair](last-node-with-a-bad-block-is-never-repaired.md)
 - [An incremental across a repair's window left lost writes in a standby](incremental-across-a-window-leaves-lost-writes-in-a-standby.md)
 - [A repair did not list transactions that it rolled back](transaction-rolled-back-in-a-healthy-range-is-not-listed.md)
 - [A survivor with a bad block stalls the repair](survivor-with-a-bad-block-stalls-the-repair.md)
@@ -410,7 +426,10 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Change feeds and breaks in history
 
-- [A copy by `SF.SCAN` and a feed keeps expired keys](redis-scan-and-feed-copy-keeps-expired-keys.md)
+- [A feed that waited withheld `resolved`](waiting-feed-withholds-resolved.md)
+- [A transaction whose anchor was down stopped the feeds of other keys](lost-anchor-stops-the-feeds-of-other-keys.md)
+- [A long restore or import gave feeds `TOOOLD`](long-load-gives-feeds-tooold.md)
+- **Open:** [A copy by `SF.SCAN` and a feed keeps expired keys](redis-scan-and-feed-copy-keeps-expired-keys.md)
 - [`restore --into` from another cluster stopped this one's feeds and scans](own-feed-stops-at-a-restore-from-another-cluster.md)
 - [Busy feeds starved backups](busy-feeds-starve-backups.md)
 - [A prefix that was restored from another cluster takes that cluster's timestamps](restored-prefix-takes-former-timestamps.md)
@@ -425,7 +444,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A feed went on across a restore of the cluster](feed-goes-on-across-a-restore-of-the-cluster.md)
 - [A feed from the middle of an import missed rows](feed-from-the-middle-of-an-import-misses-rows.md)
 - [A feed's consumer never learns of new nodes](feed-consumer-never-learns-of-new-nodes.md)
-- **Open:** [A cancelled rollback left versions that no feed showed](cancelled-rollback-changes-versions-that-no-feed-shows.md)
+- [A cancelled rollback left versions that no feed showed](cancelled-rollback-changes-versions-that-no-feed-shows.md)
 
 ## Imports
 
@@ -461,9 +480,28 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- **Open:** [A value that changed in a memtable was served](value-that-changes-in-a-memtable-is-served.md)
+- [The time after a promotion was lost, and nothing said so](time-after-a-promotion-is-lost-unnamed.md)
+- [A starved node with few peers kept its leases beside a dead one](starved-node-beside-a-dead-one-keeps-its-leases.md)
+- [A standby never tried an older full](standby-never-tries-an-older-full.md)
+- [One silent voter slowed the proof of a merged full](silent-voter-slows-the-proof.md)
+- [Restored ranges waited for a throttled copy](restored-ranges-wait-for-a-throttled-copy.md)
+- **Open:** [A reboot beside a dead node waits for an operator](reboot-beside-a-dead-node-waits-for-an-operator.md)
+- [A pipelined `GET` misses its own write when rights change](pipelined-get-misses-its-own-write-when-rights-change.md)
+- [One incremental that was noted as damaged stopped all folding](one-noted-incremental-stops-all-folding.md)
+- **Open:** [A graceful restart made node-redis run `EXEC` without its `WATCH`](node-redis-runs-exec-without-its-watch-at-a-restart.md)
+- [The manual said that a timestamp always works](manual-says-a-timestamp-always-works.md)
+- **Open:** [A long line for a key times out](long-line-for-a-key-times-out.md)
+- **Open:** [A late step of a split took effect](late-step-of-a-split-takes-effect.md)
+- [A late report of a moved lease raises an alarm](late-report-of-a-moved-lease-raises-an-alarm.md)
+- [A failed restore left its splits](failed-restore-leaves-its-splits.md)
+- [The audit log said `failed` of a command that may have run](expired-permit-is-logged-as-failed.md)
+- [An import whose command died kept its span closed for good](dead-import-keeps-its-span-closed.md)
+- [A time that a confined user was told came again after a power cut](confined-users-now-comes-again.md)
+- **Open:** [Callers of `run` starved](callers-of-run-starve.md)
 - [A lone node that lost only `synced-to` had no way back to its data](lone-node-has-no-way-back-after-its-note-is-damaged.md)
 - [An upgrade's first start was cut short, and the next set sound data aside](first-start-of-an-upgrade-cut-short-sets-data-aside.md)
-- **Open:** [Guarded debits of low balances get `OVERLOADED`](guarded-debits-get-overloaded.md)
+- [Guarded debits of low balances get `OVERLOADED`](guarded-debits-get-overloaded.md)
 - **Open:** [A value that changed in a leader's memory was served](value-changed-in-memory-is-served.md)
 - [`TTL` says zero for a key that was renewed](ttl-says-zero-for-a-key-that-was-renewed.md)
 - [A time that only the metadata group had logged came again](time-proved-by-the-metadata-group-comes-again.md)
