@@ -12,7 +12,7 @@ Merely refusing such a start would not do: after the new full, the schedule woul
 that starts before that backup, which a standby would apply on top of the lost writes.
 
 Where 0.7.0 has already led a chain across a loss, the schedule's survey notes the backup with the lost writes in the collection, once every node is
-upgraded. Restores and merges then refuse the moments that build on it. That needs the repair's row, which is kept for 30 days. `backup list` still shows those moments.
+upgraded. Restores and merges then refuse the moments that build on it. That needs the repair's row, which is kept for 30 days. `backup list` [leaves them out](list-offers-moments-with-lost-writes.md).
 
 In a mixed cluster, a metadata leader of 0.7.0 still has the bug.
 

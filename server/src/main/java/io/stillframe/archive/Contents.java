@@ -22,26 +22,36 @@ import org.jspecify.annotations.Nullable;
  * @param damaged what is wrong with each manifest that was tried and cannot be read, by its backup's id
  * @param unreadable the ids of those that the store failed to read, and that may be sound
  * @param damagedLog what is wrong with the log, if the manifests had to stand in for it
+ * @param neverWas the periods, with both ends, that only lost writes lead to, if the notes were read
  */
 public record Contents(
         List<BackupSummary> backups,
         NavigableMap<String, String> damaged,
         Set<String> unreadable,
-        @Nullable String damagedLog) {
+        @Nullable String damagedLog,
+        List<Period> neverWas) {
     private static final String MAY_BE_DAMAGED = "the newest backup may be one that cannot be read. ";
 
     public Contents(List<BackupSummary> backups, NavigableMap<String, String> damaged, Set<String> unreadable) {
         this(backups, damaged, unreadable, null);
     }
 
+    Contents(
+            List<BackupSummary> backups,
+            NavigableMap<String, String> damaged,
+            Set<String> unreadable,
+            @Nullable String damagedLog) {
+        this(backups, damaged, unreadable, damagedLog, List.of());
+    }
+
     /** The periods, with both ends, in which every moment can be restored. */
     public List<Period> restorable() {
-        return new RestorableTimes(backups).restorable();
+        return new RestorableTimes(backups, neverWas).restorable();
     }
 
     /** The periods, with both ends, of which only those moments can be restored that have keys. See {@link ProvenPast}. */
     public List<Period> unproven() {
-        return new RestorableTimes(backups).unproven();
+        return new RestorableTimes(backups, neverWas).unproven();
     }
 
     /** Tells which of the backups version 0.4.0 may have written. */

@@ -35,7 +35,12 @@ public final class Coverage {
             throw ArchiveException.refused("the cluster's backups in this collection are being deleted, so take a full"
                     + " backup first. If `backup delete` was interrupted, repeat it to finish");
         }
-        return new Parents(view.dependable(), keys, 0).newest(clusterId);
+        BackupSummary parent = new Parents(view.dependable(), keys, 0).newest(clusterId);
+        if (newestWithout(archive.notes().unusable(), clusterId, parent.asOf()) < parent.asOf()) {
+            throw ArchiveException.refused("this incremental could not be restored, since it would build on a backup"
+                    + " that is noted as damaged. Take a full backup first, or mend that one and verify it again");
+        }
+        return parent;
     }
 
     /**
@@ -60,6 +65,10 @@ public final class Coverage {
     public long newestSound(String clusterId, long covered) {
         Set<String> noted = new HashSet<>(archive.notes().unusable());
         noted.addAll(archive.notes().lostWrites().all());
+        return newestWithout(noted, clusterId, covered);
+    }
+
+    private long newestWithout(Set<String> noted, String clusterId, long covered) {
         return noted.isEmpty()
                 ? covered
                 : inventory

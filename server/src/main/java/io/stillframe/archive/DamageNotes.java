@@ -93,13 +93,15 @@ record DamageNotes(Destination destination, Inventory inventory) {
                 .map(BackupSummary::id)
                 .filter(noted::contains)
                 .forEach(id -> damaged.put(id, describe(id)));
+        List<BackupSummary> sound = listed.backups().stream()
+                .filter(backup -> !noted.contains(backup.id()))
+                .toList();
         return new Contents(
-                listed.backups().stream()
-                        .filter(backup -> !noted.contains(backup.id()))
-                        .toList(),
+                sound,
                 damaged,
                 listed.unreadable(),
-                listed.damagedLog());
+                listed.damagedLog(),
+                lostWrites().spoiltAmong(sound));
     }
 
     /** The note may be newer than the reading on which a deletion rests. */

@@ -2,10 +2,15 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.MergeId;
+import io.stillframe.archive.format.Window;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +39,36 @@ record LostWrites(Set<String> sound, Set<String> merged) {
         Route other =
                 shortest != null && spoil(shortest.ids()) ? among.without(all()).chainAround(full) : null;
         return other != null ? other : shortest;
+    }
+
+    /** The periods, with both ends, whose shortest chains are spoilt and have no way round. */
+    List<Period> spoiltAmong(List<BackupSummary> backups) {
+        Set<String> noted = all();
+        return backups.stream()
+                .filter(backup -> noted.contains(backup.id()))
+                .map(backup -> new Line.Name(backup.clusterId(), backup.encrypted()))
+                .distinct()
+                .flatMap(line -> spoiltIn(line, new RestorableTimes(backups)).stream())
+                .toList();
+    }
+
+    private List<Period> spoiltIn(Line.Name name, RestorableTimes timeline) {
+        Line line = timeline.line(name.clusterId(), name.encrypted());
+        Line around = timeline.without(all()).line(name.clusterId(), name.encrypted());
+        // A moment's chain changes only where a backup begins or ends.
+        NavigableSet<Long> ends = new TreeSet<>();
+        timeline.all().forEach(backup -> ends.addAll(List.of(backup.firstRestorable() - 1, backup.asOf())));
+        List<Period> spoilt = new ArrayList<>();
+        for (Window doubtful : line.covered().without(around.covered()).windows()) {
+            long first = doubtful.first();
+            for (long last : ends.subSet(first, true, doubtful.last(), true)) {
+                if (spoil(Objects.requireNonNull(line.chainTo(last)).ids())) {
+                    spoilt.add(new Period(first, last, name.clusterId()));
+                }
+                first = last + 1;
+            }
+        }
+        return spoilt;
     }
 
     /** The same with the merged fulls that only lost writes lead to. */

@@ -39,11 +39,18 @@ final class RestorableTimes {
     private final Map<String, List<BackupSummary>> byCluster;
 
     private final List<BackupSummary> backups;
+    private final List<Period> neverWas;
 
     /** Each is indexed when it is first asked for. */
     private final Map<Line.Name, Line> lines = new ConcurrentHashMap<>();
 
     RestorableTimes(List<BackupSummary> backups) {
+        this(backups, List.of());
+    }
+
+    /** Its periods leave out those that {@linkplain LostWrites#spoiltAmong lost writes spoil}. */
+    RestorableTimes(List<BackupSummary> backups, List<Period> neverWas) {
+        this.neverWas = neverWas;
         this.backups = backups.stream().sorted(BackupSummary.OLDEST_FIRST).toList();
         byCluster = this.backups.stream()
                 .collect(Collectors.groupingBy(BackupSummary::clusterId, TreeMap::new, Collectors.toList()));
@@ -300,9 +307,12 @@ final class RestorableTimes {
                 .collect(Collectors.joining(" and "));
     }
 
-    /** The covered moments at which no restore of all keys is known to have been running. */
+    /** The covered moments, less the spoilt ones and those at which a restore of all keys is known to have been running. */
     private Moments withState(String clusterId) {
         List<Window> holes = new ArrayList<>();
+        neverWas.stream()
+                .filter(period -> period.clusterId().equals(clusterId))
+                .forEach(period -> holes.add(new Window(period.from(), period.to())));
         for (BackupSummary backup : backupsOf(clusterId)) {
             for (RestoreNote restore : backup.restoresRunning()) {
                 if (restore.leavesNoState()) {

@@ -111,7 +111,9 @@ final class Verifier {
                         Stream.ofNullable(contents.damagedLog()))
                 .toList();
         View atEnd = beyondTheLog.wholeView();
-        return result(backups, atEnd, new RestorableTimes(atEnd.contents().backups()).gaps(), unfinished, ofLog);
+        List<BackupSummary> left = atEnd.contents().backups();
+        List<Period> gaps = new RestorableTimes(left, notes.lostWrites().spoiltAmong(left)).gaps();
+        return result(backups, atEnd, gaps, unfinished, ofLog);
     }
 
     /** Checks the backup, and those that a restore of it would read. */

@@ -3,10 +3,13 @@ package io.stillframe.archive;
 import static io.stillframe.archive.History.full;
 import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +74,37 @@ class DamageNotesTest {
         archive.verify(null, Runnable::run);
 
         assertThat(archive.state(null, null, false).chain().ids()).containsExactly("full-200");
+    }
+
+    @Test
+    void anIncrementalByHandNeedsAChainWithoutNotedDamage() {
+        history.backUp(archive, full(100), full(200), incremental(200, 250));
+        History.flipABitOf(destination, "full-200");
+        archive.verify(null, Runnable::run);
+
+        assertThatThrownBy(() -> archive.coverage().parentForIncremental(History.CLUSTER))
+                .hasMessageContaining("Take a full backup");
+
+        history.backUp(archive, incremental(100, 210));
+        assertThat(archive.coverage().parentForIncremental(History.CLUSTER).id())
+                .isEqualTo("inc-200-250");
+    }
+
+    @Test
+    void exactlyTheMomentsThatLostWritesSpareAreOffered() {
+        history.backUp(
+                archive, full(100), incremental(100, 120), incremental(120, 140), incremental(120, 220), full(200));
+        archive.noteLostWrites(Set.of("inc-100-120", "inc-120-140"));
+
+        List<Period> offered = withoutKey.verifiedContents().restorable();
+
+        assertThat(offered).hasSize(2);
+        LongStream.range(90, 230)
+                .forEach(asOf -> assertThat(
+                                offered.stream().anyMatch(period -> period.from() <= asOf && asOf <= period.to()))
+                        .as("%d is offered", asOf)
+                        .isEqualTo(catchThrowable(() -> archive.state(asOf, null, false)) == null));
+        assertThat(archive.verify(null, Runnable::run).gaps()).containsExactly(new Period(120, 200, History.CLUSTER));
     }
 
     private List<Long> startsOfPeriods() {

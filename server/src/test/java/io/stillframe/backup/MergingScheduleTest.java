@@ -144,11 +144,7 @@ class MergingScheduleTest extends ClusterFixture {
 
     @Test
     void aPassDoesNotWaitOnEveryPageForAVoterThatIsSilent() {
-        cluster.set("placement.balance", "off");
-        cluster.call(new Admin.ListRanges())
-                .ranges()
-                .forEach(range -> cluster.call(new Admin.MoveLease(
-                        range.start().next(), cluster.nodes.getFirst().id())));
+        moveLeasesToFirstNode();
         schedule(Duration.ZERO);
         cluster.nodes.getLast().hang("audit");
         writeUntil(() -> !merged().isEmpty());
@@ -157,6 +153,25 @@ class MergingScheduleTest extends ClusterFixture {
 
         assertThat(outside.merges().proofs().isTrusted(merged().getFirst().id()))
                 .isTrue();
+    }
+
+    @Test
+    void aSlowVoterWhoseLateAnswerDiffersIsFoundWithoutWaitingForTheWalk() {
+        cluster.splitEvery(KEYS, 5);
+        moveLeasesToFirstNode();
+        TestNode slow = cluster.nodes.getLast();
+        slow.slowDownAudit(Duration.ofSeconds(3));
+        Key first = TestCluster.key(0);
+        Store.Batch batch = slow.disk.store().batch();
+        batch.put(new Version(first, batch.latest(first).timestamp() + 1, new byte[1]));
+        batch.commit();
+        schedule(Duration.ZERO);
+
+        pass(40);
+
+        assertThat(cluster.call(new Mismatches.ListMismatches()).mismatches())
+                .extracting(Mismatches.Mismatch::node)
+                .containsExactly(slow.id());
     }
 
     @Test
@@ -587,6 +602,14 @@ class MergingScheduleTest extends ClusterFixture {
                 .orElseThrow();
         return List.copyOf((List<?>)
                 outside.merges().withPresentKey().read(report, Map.class).get("unanswered"));
+    }
+
+    private void moveLeasesToFirstNode() {
+        cluster.set("placement.balance", "off");
+        cluster.call(new Admin.ListRanges())
+                .ranges()
+                .forEach(range -> cluster.call(new Admin.MoveLease(
+                        range.start().next(), cluster.nodes.getFirst().id())));
     }
 
     private void watchNodes() {

@@ -447,7 +447,7 @@ class RepairTest {
         form(7);
         List<TestNode> survivors = Stream.of(1, 2, 3, 4).map(this::node).toList();
         if (rebooted) {
-            survivors.forEach(node -> machine(node.id()).setWallError(Duration.ofSeconds(-120)));
+            survivors.forEach(node -> machine(node.id()).setWallError(Duration.ofMinutes(-2)));
             survivors.forEach(TestNode::cutPower);
             pass(120);
         }
@@ -697,6 +697,28 @@ class RepairTest {
 
         standby.set("restore.rate", "unlimited");
         standby.call(new JobCalls.ResumeJob(following.job()));
+        standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aStandbyWithLostWritesDoesNotGoBackToAnOldFullIfTheNewestIsDamaged() {
+        long held = loseNodesBehindABackup();
+        TestCluster standby = new TestCluster(simulator, "b", 3, destination);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        archive.deletions().delete(Set.of(archive.list().getLast().id()), Long.MAX_VALUE, Runnable::run);
+        repair(new RepairRanges(lost, URI, null, false, false, true, false));
+        BackupSummary full = archive.list().getFirst();
+        long earlier = full.asOf() - 1000;
+        History.backUpExactly(
+                archive, new BackupSpec("old", full.clusterId(), Kind.FULL, earlier, earlier, List.of()), List.of());
+        History.flipABitOf(destination, full.id());
+
+        cluster.completed(cluster.startIncremental());
+        pass(120);
+
+        assertThat(standby.show(following).asOf()).isEqualTo(held);
+        History.flipABitOf(destination, full.id());
         standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
         assertThat(standby.contents()).isEqualTo(cluster.contents());
     }

@@ -43,6 +43,7 @@ final class TestNode implements NodeConfig.Listener, Environment {
     private final List<String> join;
     private final Set<String> hungThreads = new HashSet<>();
     private final List<Runnable> hungTasks = new ArrayList<>();
+    private Duration auditTime = Duration.ZERO;
     private Duration uploadTime = Duration.ZERO;
     private SimProcess process;
     private Node node;
@@ -128,6 +129,11 @@ final class TestNode implements NodeConfig.Listener, Environment {
         uploadTime = time;
     }
 
+    /** From now on, each page that it hashes takes this long. */
+    void slowDownAudit(Duration time) {
+        auditTime = time;
+    }
+
     /** From now on its governor sees a steady stream of writes that take far too long. */
     void reportSlowWrites() {
         Governor governor = node.governor().resultNow();
@@ -149,6 +155,8 @@ final class TestNode implements NodeConfig.Listener, Environment {
         return task -> {
             if (hungThreads.contains(name)) {
                 hungTasks.add(() -> workers.execute(task));
+            } else if (auditTime.isPositive() && name.equals("audit")) {
+                simulator.after(auditTime.toNanos(), () -> workers.execute(task));
             } else if (uploadTime.isPositive()
                     && name.equals(DESTINATION_THREADS)
                     && memory().budget(Share.UPLOADS).heldBytes() > 0) {

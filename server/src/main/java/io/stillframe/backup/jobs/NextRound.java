@@ -66,7 +66,9 @@ record NextRound(Round round, @Nullable Configuration configuration) {
             if (first.asOf() >= least && first.backups().getFirst().asOf() > fullsAfter) {
                 requireWhole.accept(first);
                 int turn = following.failures() / 2 - (changesSuffice ? 1 : 0);
-                Chain chain = turn > 0 && upgraded ? archive.follower().inTurnWith(first, fullsAfter, turn) : first;
+                Chain other = turn > 0 && upgraded ? archive.follower().inTurnWith(first, fullsAfter, turn) : first;
+                // Its keys may be the last sound copy of their time, so they never give way to older ones.
+                Chain chain = other.asOf() > plan.asOf() ? other : first;
                 return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen && chain.asOf() >= first.asOf(), least));
             }
         }
