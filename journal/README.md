@@ -77,6 +77,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [What the survivors of a loss cannot know](doubt-after-a-repair.md) | Clocks, users, settings and jobs that a survivor cannot vouch for |
 | [Rights as a lease](rights-as-a-lease.md) | How long a cut-off node serves named users |
 | [Waiting for keys](waiting-for-keys.md) | Contention without refusals |
+| [Contradictions in the manual of 0.7.0](contradictions-in-the-manual.md) | Which were settled by fixes, and which are open |
 | [Following a transaction](following-a-transaction.md) | A client's writes behind its transactions in flight |
 | [Reads that rest on no clock](confirmed-reads.md) | Why followers confirm every read |
 | [Taking a load's versions back](taking-versions-back.md) | How a cancelled load leaves no trace |
