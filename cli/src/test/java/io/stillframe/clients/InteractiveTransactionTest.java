@@ -203,6 +203,35 @@ class InteractiveTransactionTest {
     }
 
     @Test
+    void aCallerThatLosesInItsTurnLetsThoseBehindItCommit() {
+        Key busy = Key.of("behind/busy");
+        Key paid = Key.of("behind/paid");
+        Thread payer = Thread.ofPlatform()
+                .unstarted(() -> client.run(tx -> {
+                    tx.put(paid, bytes(1));
+                    return true;
+                }));
+        List<Boolean> sawPayment = new ArrayList<>();
+
+        client.run(tx -> {
+            sawPayment.add(tx.multiGet(List.of(paid, busy)).getFirst().value() != null);
+            if (sawPayment.size() == 2) {
+                payer.start();
+                while (payer.isAlive() && payer.getState() != Thread.State.WAITING) {
+                    Thread.onSpinWait();
+                }
+            }
+            if (sawPayment.size() < 4) {
+                client.put(busy, bytes(1));
+            }
+            tx.delete(busy);
+            return true;
+        });
+
+        assertThat(sawPayment.get(3)).isTrue();
+    }
+
+    @Test
     void aCallerThatHasLostGetsATurnBeforeFasterOnes() {
         Span span = Span.ofPrefix(Key.of("turn/"));
         Runnable faster = () -> client.run(tx -> {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  * that it conflicts with. No right answer rests on this. Any thread may use it.
  */
 final class RunLine {
-    /** A turn lasts this long, and two of its caller's runs. So code that hangs, or always loses to other clients, is passed. */
+    /** A turn is for one run. Code that hangs is passed after this long, and twice the time of its last run. */
     private static final Duration TURN_MIN = Duration.ofSeconds(2);
 
     private final Loop loop;

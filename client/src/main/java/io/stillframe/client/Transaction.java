@@ -77,12 +77,20 @@ public final class Transaction {
                 if (transaction.written.isEmpty()) {
                     return result;
                 }
+                boolean ranInTurn = place != null;
                 if (place == null && client.runLine.wouldBeSpoiltBy(transaction)) {
                     place = transaction.joinLine();
                     transaction.awaitTurn(place, endNanos);
                 }
                 if (blocking.write(transaction.toWrite()).applied()) {
                     return result;
+                }
+                if (place != null && ranInTurn) {
+                    // It has lost to a write that takes no turns, and may do so for ever.
+                    place.leave();
+                    long pauseNanos = random.nextLong(
+                            Operation.backoff(runs, PAUSE_MILLIS_MAX).toNanos());
+                    blocking.await(client.pause(Duration.ofNanos(pauseNanos)));
                 }
                 if (place == null || place.isLeft()) {
                     place = transaction.joinLine();
@@ -93,9 +101,6 @@ public final class Transaction {
                             "nothing was written: others changed what the transaction read in each of its %d runs. Read less, or use increment"
                                     .formatted(runs));
                 }
-                long pauseNanos = random.nextLong(
-                        Operation.backoff(runs, PAUSE_MILLIS_MAX).toNanos());
-                blocking.await(client.pause(Duration.ofNanos(pauseNanos)));
             }
         } finally {
             if (place != null) {
