@@ -81,6 +81,15 @@ Each was switched off in turn, in one run on a busy machine with one core a node
 | Without the order of guards | 3,347 | 367 | 4,391 | 3,856 |
 | 0.7.0 | 3,789 | 225 | 5,898 | 6,617 |
 
+Later, on the idle machine, 0.7.0 ran in turn with 4596805c, whose log syncs twice for each batch.
+
+| | 0.7.0 | With the fixes |
+|---|--:|--:|
+| Uniform, thousands a second | 47.6, 54.3, 55.9 | 53.5, 48.9, 48.4 |
+| Uniform, p99 ms | 178, 119, 110 | 125, 130, 128 |
+| Skewed, thousands a second | 22.2, 17.5, 21.6 | 7.6, 7.8, 7.4 |
+| Skewed, p99 ms | 823, 1,114, 803 | 700, 655, 700 |
+
 ## Not measured
 
 Nobody timed the main number on cold data, operators' commands, deletions, long chains or a standby's rounds. The first table predates
