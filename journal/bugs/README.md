@@ -492,7 +492,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - **Open:** [A graceful restart made node-redis run `EXEC` without its `WATCH`](node-redis-runs-exec-without-its-watch-at-a-restart.md)
 - [The manual said that a timestamp always works](manual-says-a-timestamp-always-works.md)
 - **Open:** [A long line for a key times out](long-line-for-a-key-times-out.md)
-- **Open:** [A late step of a split took effect](late-step-of-a-split-takes-effect.md)
+- [A late step of a split took effect](late-step-of-a-split-takes-effect.md)
 - [A late report of a moved lease raises an alarm](late-report-of-a-moved-lease-raises-an-alarm.md)
 - [A failed restore left its splits](failed-restore-leaves-its-splits.md)
 - [The audit log said `failed` of a command that may have run](expired-permit-is-logged-as-failed.md)

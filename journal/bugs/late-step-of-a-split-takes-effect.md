@@ -7,6 +7,10 @@ So a step could undo what an operator had asked for since. No data is harmed, si
 
 **Cause.** The command carried [a permit](../operators-calls.md), but its steps did not.
 
-**Still open.** Making `ChangeRange` a directive that the range's leader decides passed the test. It adds a round trip to every step, and has yet to pass the simulator's seeds.
+**Fix.** `ChangeRange` is a directive that the range's leader decides, and a metadata leader sends one only while it holds its lease.
 
-**Test.** `LateCommandsTest.theStepThatAFormerLeaderSentToARangeDoesNothingIfItComesLate`, marked as a known issue.
+**A mixed cluster.** Like other directives, it has a permit only once every node is upgraded.
+
+**Cost.** A round trip for every step. That was not timed.
+
+**Test.** `LateCommandsTest.theStepThatAFormerLeaderSentToARangeDoesNothingIfItComesLate`.

@@ -92,7 +92,7 @@ class LateCommandsTest {
         cluster.runFor(PAUSE);
 
         var ranges = cluster.result(cluster.send(follower, list)).ranges();
-        KnownIssue.expectedToFail("but was: 2", () -> assertThat(ranges).hasSize(1));
+        assertThat(ranges).hasSize(1);
     }
 
     @Test

@@ -200,7 +200,23 @@ public final class Internal {
 
     public record Newer(long replicaRangeId, RangeDescriptor current) {}
 
-    public record ChangeRange(long rangeId, RangeChange change) implements Call<Routes> {}
+    /** One step of a split, merge or move. A late copy could undo what an operator has asked for since. */
+    public record ChangeRange(long rangeId, RangeChange change) implements Directive<Routes> {
+        @Override
+        public String subject() {
+            return "shape of range " + rangeId;
+        }
+
+        @Override
+        public int decider() {
+            return RECEIVER;
+        }
+
+        @Override
+        public String doubt() {
+            return "range " + rangeId + " may or may not have changed";
+        }
+    }
 
     /** Asks a node only about its own replicas. */
     public record LocateHere(Key key, int limit) implements Call<Routes> {}

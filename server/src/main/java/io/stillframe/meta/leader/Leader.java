@@ -92,7 +92,8 @@ public final class Leader {
         fitness = new Fitness(cluster, catalog.survey, members, clock);
         repeat(Fitness.REVIEW_PERIOD, fitness::review);
         repeat(Fitness.REVIEW_PERIOD, () -> members.noteDeaths(settings.get(Setting.DEAD_AFTER)));
-        Operations operations = new Operations(cluster, catalog, members, fitness, () -> !ended.isDone());
+        Operations operations =
+                new Operations(cluster, catalog, members, fitness, () -> !ended.isDone(), this::isLeading);
         Placer placer = new Placer(loop, catalog, members, fitness, operations, this::settings, this::isLeading);
         nodeCommands = new NodeCommands(catalog.directory(), members, fitness, this::settings);
         rangeCommands = new RangeCommands(loop, catalog.directory(), members, operations, placer);

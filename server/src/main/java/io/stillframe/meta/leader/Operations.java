@@ -48,15 +48,26 @@ final class Operations {
     private final Members members;
     private final Fitness fitness;
     private final BooleanSupplier leading;
+
+    /** Unlike {@link #leading}, it is false from the moment that a long pause ends. */
+    private final BooleanSupplier holdsLease;
+
     private final Set<Long> movingLeases = new HashSet<>();
 
-    Operations(Cluster cluster, DirectoryStore catalog, Members members, Fitness fitness, BooleanSupplier leading) {
+    Operations(
+            Cluster cluster,
+            DirectoryStore catalog,
+            Members members,
+            Fitness fitness,
+            BooleanSupplier leading,
+            BooleanSupplier holdsLease) {
         this.fitness = fitness;
         this.cluster = cluster;
         this.catalog = catalog;
         this.directory = catalog.directory();
         this.members = members;
         this.leading = leading;
+        this.holdsLease = holdsLease;
     }
 
     /** Splits at the middle key and then in both halves, since one range can make only one split at a time. */
@@ -247,7 +258,7 @@ final class Operations {
 
     /** Asks for one change. Succeeds only if the directory has moved on, so that callers cannot spin. */
     private CompletableFuture<Void> change(DirectoryEntry state, RangeChange change) {
-        if (state.leader() == RangeDescriptor.NO_NODE || !leading.getAsBoolean()) {
+        if (state.leader() == RangeDescriptor.NO_NODE || !holdsLease.getAsBoolean()) {
             return notYet("range " + state.id() + " has no leader; see `stillframe status`");
         }
         return cluster.call(state.leader(), new Internal.ChangeRange(state.id(), change), STEP_TIMEOUT)
