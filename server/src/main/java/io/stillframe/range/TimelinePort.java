@@ -24,6 +24,7 @@ public interface TimelinePort {
      * @param highest at or above its clock, and every timestamp that it has logged
      * @param covered the spans in which the silent nodes that it was told of could not take writes by themselves
      * @param resumed whether it has kept its clock in the established timeline through a restart
+     * @param givenUpTime what such a clock shows if the node has since given it up, or else 0; 0 from version 0.7.0 and before
      * @param fellows the members of its replicas' ranges; null from version 0.5.0 and before
      * @param partners null from version 0.6.0 and before
      * @param sharedVoters the voters of those of its ranges in which it and other members of its timelines are a
@@ -35,6 +36,7 @@ public interface TimelinePort {
             long highest,
             List<Span> covered,
             boolean resumed,
+            long givenUpTime,
             @Nullable List<Integer> fellows,
             @Nullable Partners partners,
             @Nullable List<List<Integer>> sharedVoters) {}

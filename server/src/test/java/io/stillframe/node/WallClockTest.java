@@ -101,6 +101,43 @@ class WallClockTest {
     }
 
     @Test
+    void norDoesASlowOneInWhichAMinorityReboots() {
+        TestCluster cluster = TestCluster.of(3);
+        long before = cluster.put("k", "old");
+        cluster.nodes.getFirst().cutPower();
+        cluster.nodes.subList(1, 3).forEach(TestNode::kill);
+        setWallErrors(cluster.nodes, JUMP);
+
+        cluster.nodes.subList(0, 2).forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(15));
+        cluster.nodes.getLast().start();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(Duration.ofNanos(cluster.put("k", "new") - before)).isLessThan(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void clocksThatWereGivenUpRefuteOnlyWrongWallClocks() {
+        for (Duration error : List.of(Duration.ZERO, JUMP)) {
+            TestCluster cluster = TestCluster.of(5);
+            cluster.set("clock.max-jump", "2s");
+            long before = cluster.put("k", "old");
+            cluster.runFor(Duration.ofSeconds(10));
+            cluster.nodes.subList(0, 3).forEach(TestNode::kill);
+            cluster.nodes.subList(3, 5).forEach(TestNode::cutPower);
+            setWallErrors(cluster.nodes, error);
+
+            for (int number : List.of(3, 0, 1, 2, 4)) {
+                cluster.nodes.get(number).start();
+                cluster.runFor(Duration.ofSeconds(10));
+            }
+
+            assertThat(Duration.ofNanos(cluster.put("k", "new") - before))
+                    .isBetween(Duration.ofSeconds(59), Duration.ofSeconds(62));
+        }
+    }
+
+    @Test
     void aSmallJumpForwardThatLastsIsFollowed() {
         TestCluster cluster = TestCluster.of(3);
 

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -154,13 +155,29 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
      * they overrule only by as much as a jump.
      */
     boolean believesWallClocks() {
-        long resumed = surveys().filter(TimelinePort.Survey::resumed).count();
-        return !isSure() && (resumed == 0 || (silent().isEmpty() && !ticksRefuteWallClocks(resumed)));
+        return !isSure()
+                && (silent().isEmpty() || surveys().noneMatch(TimelinePort.Survey::resumed))
+                && !ticksRefuteWallClocks();
     }
 
-    private boolean ticksRefuteWallClocks(long resumed) {
-        return binding().stream().anyMatch(charter -> resumed >= charter.majority())
-                && wallTimeOf(nodes) - highestTimestamp() > jumpNanosMax;
+    private boolean ticksRefuteWallClocks() {
+        long kept = surveys().filter(TimelinePort.Survey::resumed).count()
+                + givenUpTimes().count();
+        return binding().stream().anyMatch(charter -> kept >= charter.majority())
+                && wallTimeOf(nodes) - timeByTicks() > jumpNanosMax;
+    }
+
+    private long timeByTicks() {
+        return givenUpTimes().reduce(highestTimestamp(), Math::max);
+    }
+
+    /** The first nodes of a slow start give up their clocks if the timeline {@link #isStuck} without the last. */
+    private LongStream givenUpTimes() {
+        long established = established();
+        return surveys()
+                .filter(survey -> survey.standing().established() == established)
+                .mapToLong(TimelinePort.Survey::givenUpTime)
+                .filter(time -> time > 0);
     }
 
     /** Whether, once this survey is acted on, no late node's wall clock could put the time right. */
@@ -177,11 +194,14 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
         return surveys().mapToLong(TimelinePort.Survey::highest).max().orElseThrow();
     }
 
-    /** How far cluster time should move up to the wall clocks, given how much of their lead has passed its probation. */
+    /** How far cluster time should move up, given how much of the wall clocks' lead has passed its probation. */
     long jumpNanos(long dueNanos) {
         long leadNanos = Math.max(0, wallTime() - highestTimestamp());
         if (believesWallClocks() && (isColdStart() || isAhead(wallTime()))) {
             return leadNanos;
+        }
+        if (isColdStart() && ticksRefuteWallClocks()) {
+            return timeByTicks() - highestTimestamp();
         }
         // The members alone may see a lead that a majority of all nodes does not. No jump would ever end that.
         return isAhead(wallTime()) ? Math.min(leadNanos, dueNanos) : 0;

@@ -44,6 +44,7 @@ public final class Timelines {
     private long newestLogged;
     private @Nullable ClockMemo memo;
     private boolean resumed;
+    private @Nullable MemberClock givenUp;
 
     public Timelines(int self, Environment environment, ClusterClock clock) {
         this.self = self;
@@ -72,8 +73,16 @@ public final class Timelines {
 
     /** For good. Once a majority of a timeline's members have no clock, its {@link #HOLDOVER} begins. */
     public void giveUpClocks() {
+        if (isResumed()) {
+            givenUp = ownClock();
+        }
         binding.values().forEach(Timeline::dropOwnClock);
         remember();
+    }
+
+    /** What a {@linkplain #isResumed resumed} clock that was given up shows, or 0. It bounds no time, but can refute wall clocks. */
+    public long givenUpTime() {
+        return givenUp == null ? 0 : givenUp.read(environment.steadyNanos());
     }
 
     /** Every frame to a peer names these, so that no lease can rest on this node without its holder's knowing them. */
@@ -152,6 +161,7 @@ public final class Timelines {
         }
         bind(charter);
         established = charter.id();
+        givenUp = null;
         floor = Math.max(floor, newFloor);
         clock.stampAbove(floor);
         binding.headMap(established).clear();

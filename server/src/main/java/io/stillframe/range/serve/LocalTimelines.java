@@ -202,6 +202,7 @@ public final class LocalTimelines implements TimelinePort {
                 highest,
                 covered,
                 timelines.isResumed(),
+                timelines.givenUpTime(),
                 List.copyOf(fellows),
                 timeExchange.partners(),
                 silent.isEmpty() ? List.of() : sharedVoters());
