@@ -13,6 +13,6 @@ An incremental from before a window to after it still covers the window, with th
 
 No format changes. In a mixed cluster, a metadata leader of 0.7.0 still has the bug.
 
-**Test.** `RepairTest.aFullWithHistoryDoesNotHideTheBackupWithTheLostWrites`.
+**Test.** `BackupsInRepairTest.aFullWithHistoryDoesNotHideTheBackupWithTheLostWrites`.
 
 **Cost.** Saving the history before a window takes a second full, with `--as-of`.

@@ -12,6 +12,6 @@ After a refounding they prove nothing. A backup that was deleted before the repa
 
 **In a mixed cluster** a metadata leader of 0.7.0 ignores the new field of the window's row, and has the bug.
 
-**Test.** `RepairTest.aStandbyKeepsNoLostWriteOfABackupThatWasDeletedAfterTheRepair`.
+**Test.** `BackupsInRepairTest.aStandbyKeepsNoLostWriteOfABackupThatWasDeletedAfterTheRepair`.
 
 **Cost.** A full in each collection that the repair did not read. `--from` avoids that for one.

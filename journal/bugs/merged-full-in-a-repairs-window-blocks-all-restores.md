@@ -11,6 +11,6 @@ leader, every later moment was refused for building on lost writes. None had bee
 
 **A mixed cluster** writes no such notes.
 
-**Test.** `RepairTest.aFullThatIsMergedForAMomentOfTheOutageHasNoLostWrites`.
+**Test.** `BackupsInRepairTest.aFullThatIsMergedForAMomentOfTheOutageHasNoLostWrites`.
 
 **Cost.** None.

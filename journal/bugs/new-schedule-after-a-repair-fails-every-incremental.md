@@ -8,6 +8,6 @@
 
 **Fix.** That of [the schedule that followed such a backup](new-schedule-follows-a-backup-with-lost-writes.md), also in a mixed cluster.
 
-**Test.** `RepairTest.aNewScheduleTakesAFullAndThenIncrementalsAfterABackupWithLostWrites`.
+**Test.** `BackupsInRepairTest.aNewScheduleTakesAFullAndThenIncrementalsAfterABackupWithLostWrites`.
 
 **Cost.** None of its own.

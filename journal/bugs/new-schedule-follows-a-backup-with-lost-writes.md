@@ -16,7 +16,7 @@ upgraded. Restores and merges then refuse the moments that build on it. That nee
 
 In a mixed cluster, a metadata leader of 0.7.0 still has the bug.
 
-**Test.** `RepairTest.neitherANewScheduleNorItsStandbyGoesOnFromABackupWithLostWrites` and `aChainThatAnEarlierReleaseLedOnFromLostWritesIsRefused`.
+**Test.** `BackupsInRepairTest.neitherANewScheduleNorItsStandbyGoesOnFromABackupWithLostWrites` and `aChainThatAnEarlierReleaseLedOnFromLostWritesIsRefused`.
 
 **Cost.** The moments between that backup and the new full cannot be restored. While a window is in the retained history, each survey and
 scheduled job reads the collection's recent contents once more.

@@ -9,6 +9,6 @@ unfinished rollback's end, which is the largest long. The exception also left th
 
 **Fix.** Such a rollback holds backups up, as a restore of all keys does, and `status` names it. The search ends at an unfinished rollback.
 
-**Test.** `RepairTest.backupsWaitForARollbackThatBeganBeforeARepairEndedTheirHistory`.
+**Test.** `BackupsInRepairTest.backupsWaitForARollbackThatBeganBeforeARepairEndedTheirHistory`.
 
 **Cost.** Backups wait even if the rollback's own keys were not repaired.

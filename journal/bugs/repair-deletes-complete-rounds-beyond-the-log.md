@@ -10,6 +10,6 @@ that the log lacks for unfinished. Readers had been taught to look [beyond the l
 
 **Fix.** It spares the rounds that a reader sees. The other callers of `discard` name only their own failed jobs.
 
-**Test.** `RepairTest.aRepairReadsCompleteRoundsThatTheLogLacks`.
+**Test.** `BackupsInRepairTest.aRepairReadsCompleteRoundsThatTheLogLacks`.
 
 **Cost.** One more listing.

@@ -8,4 +8,4 @@
 
 **Fix.** It goes on in both cases. A full share still fails it with that reason, since freeing space there also lets a frozen node complete its round.
 
-**Test.** `RepairTest.aRepairReadsAReadOnlyCollectionWithAnUnfinishedRound`.
+**Test.** `BackupsInRepairTest.aRepairReadsAReadOnlyCollectionWithAnUnfinishedRound`.

@@ -12,6 +12,6 @@ A survivor is not brought up to date through noted damage if a restore can go ro
 
 Going by the notes alone was the first plan. But damage may have no note, and nothing marks the chain before a full that was taken because a proof failed.
 
-**Tests.** `RepairTest.aRepairGoesRoundBackupsThatAreKnownToBeDamaged` and the one after it. No test has two readable chains that differ.
+**Tests.** `BackupsInRepairTest.aRepairGoesRoundDamagedBackups` and the one after it. No test has two readable chains that differ.
 
 **Cost.** A span that comes from the backups alone, and from an older full, is read twice more. That was not timed. Its history can be shorter than the plan said.

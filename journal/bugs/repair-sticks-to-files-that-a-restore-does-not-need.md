@@ -14,6 +14,6 @@ In both places, a file counts as unreadable if it fails before and after a readi
 
 **A mixed cluster.** A node of 0.7.0 that builds a range keeps the bug.
 
-**Tests.** `RepairTest.aRepairGoesRoundDamagedBackups` and `aRepairDoesNotWaitForFilesThatARestoreWouldNotRead`.
+**Tests.** `BackupsInRepairTest.aRepairGoesRoundDamagedBackups` and `aRepairDoesNotWaitForFilesThatARestoreWouldNotRead`.
 
 **Cost.** More reads, only after a failure. Two short outages at just those moments cost the older history, or a survivor's writes after the newest backup. The report shows either.

@@ -7,4 +7,4 @@ A second repair rebuilt a span from the backups: 50 live keys were gone and 50 a
 
 **Cause and fix.** Those of [the repair that stuck to a damaged backup](repair-sticks-to-a-damaged-backup.md): it reached back through the older, wrong chain.
 
-**Test.** `RepairTest.aRepairTakesNoHistoryThroughLostWrites`.
+**Test.** `BackupsInRepairTest.aRepairTakesNoHistoryThroughLostWrites`.

@@ -12,6 +12,6 @@ The standby went back to that one's time. `job promote --at-once` then opened wi
 
 **A mixed cluster** tries only the newest chain.
 
-**Test.** `RepairTest.aStandbyWithLostWritesDoesNotGoBackToAnOldFullIfTheNewestIsDamaged`.
+**Test.** `BackupsInRepairTest.aStandbyWithLostWritesDoesNotGoBackToAnOldFullIfTheNewestIsDamaged`.
 
 **Cost.** The standby keeps the lost writes until there is a sound chain.

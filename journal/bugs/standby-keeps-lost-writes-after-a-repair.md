@@ -9,6 +9,6 @@
 **Fix.** That of [the schedule that followed such a backup](new-schedule-follows-a-backup-with-lost-writes.md), also in a mixed cluster.
 A standby that has already applied such rounds is not mended.
 
-**Test.** `RepairTest.neitherANewScheduleNorItsStandbyGoesOnFromABackupWithLostWrites`.
+**Test.** `BackupsInRepairTest.neitherANewScheduleNorItsStandbyGoesOnFromABackupWithLostWrites`.
 
 **Cost.** The standby compares all its keys once.

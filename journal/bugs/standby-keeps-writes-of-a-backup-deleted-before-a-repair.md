@@ -18,7 +18,7 @@ chain. Notes of lost writes count as windows too.
 
 **A mixed cluster.** The source records windows once all its nodes are upgraded. A standby whose metadata leader runs 0.7.0 ignores them.
 
-**Tests.** `RepairTest.aStandbyKeepsNoLostWriteOfABackupThatWasDeletedBeforeTheRepair`, and the two after it.
+**Tests.** `BackupsInRepairTest.aStandbyKeepsNoLostWriteOfABackupThatWasDeletedBeforeTheRepair`, and the two after it.
 
 **Cost.** Some 80 bytes in each manifest for 30 days after a repair, and one listing for each step of a standby.
 
