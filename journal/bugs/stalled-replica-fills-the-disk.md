@@ -27,7 +27,9 @@ its log is so much longer that the absent node could still check it. The range t
 
 **In a mixed cluster** nobody asks for such a copy, and only an upgraded node stops at the limit.
 
-**Tests.** `StalledMergeTest`, and the test of a long log in `LatentDamageTest`. The first gave the leader a log of eight times the follower's budget.
-That is now a test of its own, since there waiting is right.
+**Tests.** `StalledMergeTest`, and the test of a long log in `LatentDamageTest`.
+
+**Open.** Beside a leader whose log has a larger budget, the stalled replica's log still outgrows its own. With budgets of 8 to 1, as in the test that
+first showed this bug, `StalledMergeTest.itDoesSoBesideALeaderWithALargerBudget` is expected to fail.
 
 **Cost.** The range commits nothing during the copy, and its leader reads it twice.

@@ -503,7 +503,11 @@ class RunningHashTest {
         nodes.get(2).stall("jobs", Duration.ofSeconds(4));
         misapplyOn(2);
         CompletableFuture<?> export = ranges(2).sealedData().awaitSealed(KEY, Long.MAX_VALUE);
-        cluster.simulator.await("node 2 to stop serving", SOON, () -> export.isDone() && differs(2));
+        cluster.simulator.await("node 2 to stop serving", SOON, export::isDone);
+        assertThat(serves(2))
+                .as("whether it serves once it has refused an export")
+                .isFalse();
+        cluster.simulator.await("node 2 to be marked", SOON, () -> differs(2));
         nodes.get(3).kill();
         assertThat(serves(2)).isFalse();
     }

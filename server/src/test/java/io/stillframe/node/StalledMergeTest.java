@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
@@ -73,16 +74,30 @@ class StalledMergeTest {
     @Test
     void theLogOfAStalledReplicaKeepsToItsBudget() {
         replayIntoTheBadBlock(LOG_BUDGET_BYTES);
+
+        assertThat(logBytesAfterWritingTenBudgets()).isLessThan(8 * LOG_BUDGET_BYTES);
+    }
+
+    @Test
+    void itDoesSoBesideALeaderWithALargerBudget() {
+        replayIntoTheBadBlock(8L * LOG_BUDGET_BYTES);
+
+        int bytes = logBytesAfterWritingTenBudgets();
+
+        String reason = "bytes in the log";
+        KnownIssue.expectedToFail(reason, () -> assertThat(bytes).as(reason).isLessThan(8 * LOG_BUDGET_BYTES));
+    }
+
+    private int logBytesAfterWritingTenBudgets() {
         for (int write = 0; write < 100; write++) {
             cluster.put("a", "v".repeat(LOG_BUDGET_BYTES / 10));
             cluster.runFor(Duration.ofSeconds(2));
         }
         cluster.runFor(Duration.ofMinutes(3));
 
-        int bytes = damaged.disk.log.files().values().stream()
+        return damaged.disk.log.files().values().stream()
                 .mapToInt(SimFile::size)
                 .sum();
-        assertThat(bytes).as("bytes in the log").isLessThan(8 * LOG_BUDGET_BYTES);
     }
 
     /** The absent node could still catch up from so long a log, and check the leader. So the leader is not copied. */
