@@ -99,6 +99,29 @@ class DamagedSurvivorTest {
                         .allMatch(range -> range.replicas().size() == 1 + newNodes));
     }
 
+    @Test
+    void itDoesSoWhileClientsKeepRetryingWritesOfTheDamagedKey() throws IOException {
+        form(3);
+        List<Integer> lost = List.of(1, 2);
+        damageAndLose(3, lost);
+        repair(lost, null, false);
+        for (int client = 0; client < 8; client++) {
+            incrementWhileDamaged();
+        }
+
+        assertThat(repair(lost, URI, false).spans()).anyMatch(span -> span.source() == Source.BACKUP);
+
+        assertThat(cluster.result(cluster.client().get(KEY)).value()).isEqualTo(value);
+    }
+
+    private void incrementWhileDamaged() {
+        cluster.client().increment(KEY, 1).whenComplete((_, failure) -> {
+            if (String.valueOf(failure).contains("damaged")) {
+                incrementWhileDamaged();
+            }
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void anotherSurvivorTakesItsPlace(int damaged) throws IOException {

@@ -203,6 +203,7 @@ public final class Applier {
         if (replica.isGone()
                 || replica.isHeld()
                 || replica.condition.awaitsRoom()
+                || replica.condition.awaitsStall()
                 || (replica.isStalled() && !replica.isStranded())
                 || replica.trust() == Trust.DIFFERS
                 || !replica.hasData()

@@ -20,6 +20,7 @@ import io.stillframe.range.state.Remains;
 import io.stillframe.range.state.Trust;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Store;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ import java.util.stream.Stream;
 
 /** {@link RepairPort} on this node's replicas. */
 public final class LocalRepairs implements RepairPort {
+
+    private static final Duration IDLE_PAUSE = Duration.ofMillis(10);
 
     private final Workshop shop;
     private final ReplicaTable replicas;
@@ -143,16 +146,25 @@ public final class LocalRepairs implements RepairPort {
     public CompletableFuture<Void> giveUp(Span span) {
         return shop.onLoop(() -> {
             Replica replica = replicas.floor(span.start());
-            if (replica != null
-                    && replica.shape().span().equals(span)
-                    && isAlone(replica)
-                    && replica.isQuiet()
-                    && !replica.isApplying()) {
-                replica.stall();
-                replica.raft.resign();
+            if (replica != null) {
+                stallOnceIdle(replica, span);
             }
             return CompletableFuture.allOf();
         });
+    }
+
+    /** Clients can keep a range busy for ever, so it is given no more entries meanwhile. */
+    private void stallOnceIdle(Replica replica, Span span) {
+        boolean wanted =
+                !replica.isGone() && isAlone(replica) && replica.shape().span().equals(span);
+        boolean busy = !replica.isStalled() && (replica.isHeld() || replica.isApplying());
+        replica.condition.setAwaitsStall(wanted && busy);
+        if (wanted && busy) {
+            shop.node().loop().schedule(IDLE_PAUSE, () -> stallOnceIdle(replica, span));
+        } else if (wanted && !replica.isHeld()) {
+            replica.stall();
+            replica.raft.resign();
+        }
     }
 
     private boolean isAlone(Replica replica) {

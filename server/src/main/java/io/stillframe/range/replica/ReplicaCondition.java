@@ -28,6 +28,7 @@ public final class ReplicaCondition {
     private Data data = Data.SOUND;
     private Custody custody = Custody.OPEN;
     private boolean awaitsRoom;
+    private boolean awaitsStall;
     private boolean awaitsNeedlessCopy;
 
     /** The last entry at which it was {@linkplain Replica#isStranded stranded}, or 0. */
@@ -40,6 +41,15 @@ public final class ReplicaCondition {
 
     void setAwaitsRoom(boolean awaits) {
         awaitsRoom = awaits;
+    }
+
+    /** Whether a repair will stop it as soon as the writer is done with it. */
+    public boolean awaitsStall() {
+        return awaitsStall;
+    }
+
+    public void setAwaitsStall(boolean awaits) {
+        awaitsStall = awaits;
     }
 
     /** Its node asked for a copy before a split gave birth to it. */
