@@ -8,6 +8,7 @@ import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
+import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -97,6 +98,28 @@ class BadLinksTest {
         cluster.call(new Admin.MoveLease(TestCluster.key(0), holder.id()));
         pass(10);
         assertThat(range().leader()).isEqualTo(holder.id());
+    }
+
+    @Test
+    void aNodesWritesResumeWhileOnlyItsLinkToTheLeaseholderLosesLargePackets() {
+        SimProcess sender = follower.process();
+        simulator.network().limitFrames(sender.machine(), holder.process().machine(), 1500);
+        simulator.network().limitFrames(holder.process().machine(), sender.machine(), 1500);
+        // A node passes Redis commands on with such a client.
+        AsyncClient client = new AsyncClient(sender, sender.newLoop("client"), ClientOptions.of(follower.address()));
+        cluster.await(() -> client.put(TestCluster.key(0), new byte[10]));
+        for (int round = 0; round < 12; round++) {
+            cluster.write(List.of(TestCluster.key(0)), 3000);
+            pass(5);
+        }
+
+        KnownIssue.expectedToFail(
+                "did not answer",
+                () -> assertThatCode(() -> cluster.await(() -> client.put(TestCluster.key(0), new byte[3000])))
+                        .doesNotThrowAnyException());
+
+        simulator.network().heal();
+        cluster.await(() -> client.put(TestCluster.key(0), new byte[3000]));
     }
 
     private Admin.RangeInfo range() {

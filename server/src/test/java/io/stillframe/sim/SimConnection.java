@@ -107,7 +107,7 @@ final class SimConnection implements Connection {
             return;
         }
         for (int i = 0; i < frames && !outgoing.isEmpty(); i++) {
-            if (simulator.network().isTooLarge(host(), outgoing.element())) {
+            if (simulator.network().isTooLarge(host(), target.host(), outgoing.element())) {
                 return;
             }
             target.deliver(outgoing.remove());

@@ -31,6 +31,7 @@ public final class SimNetwork {
     private final Map<Link, Long> extraDelayNanos = new HashMap<>();
     private final Set<String> deaf = new LinkedHashSet<>();
     private final Map<String, Integer> frameBytesMax = new HashMap<>();
+    private final Map<Link, Integer> linkFrameBytesMax = new HashMap<>();
     private final Map<String, Function<SimMachine, List<SimMachine>>> names = new HashMap<>();
     private BiConsumer<Connection, byte[]> frameWatcher = (_, _) -> {};
     private long delayNanosMax = 1_000_000;
@@ -81,8 +82,17 @@ public final class SimNetwork {
         frameBytesMax.put(machine.name(), bytesMax);
     }
 
-    boolean isTooLarge(String from, byte[] frame) {
-        return !frameBytesMax.isEmpty() && frame.length > frameBytesMax.getOrDefault(from, Integer.MAX_VALUE);
+    /** The same, on one direction of one link. */
+    public void limitFrames(SimMachine from, SimMachine to, int bytesMax) {
+        linkFrameBytesMax.put(new Link(from.name(), to.name()), bytesMax);
+    }
+
+    boolean isTooLarge(String from, String to, byte[] frame) {
+        return exceeds(frame, frameBytesMax, from) || exceeds(frame, linkFrameBytesMax, new Link(from, to));
+    }
+
+    private static <K> boolean exceeds(byte[] frame, Map<K, Integer> limits, K key) {
+        return !limits.isEmpty() && frame.length > limits.getOrDefault(key, Integer.MAX_VALUE);
     }
 
     /** Keeps everybody from calling the machine, while its own calls go out and are answered. */
@@ -95,6 +105,7 @@ public final class SimNetwork {
         deaf.clear();
         blocked.clear();
         frameBytesMax.clear();
+        linkFrameBytesMax.clear();
         List.copyOf(open).forEach(SimConnection::resume);
     }
 
