@@ -25,5 +25,6 @@ A replica that is being copied has such a row for all its keys, since its fences
 upgrade, so 0.7.0 may then refuse that node's store.
 
 **Left as it was.** A standby must collect garbage behind its fence. Its rounds are undone by writing, which no reader sees before the promotion.
+A restore or an import that began before the end of an upgrade is undone by deletes, since [0.7.0 may have collected what lay beneath it](bugs/undone-import-of-070-revives-deleted-keys.md).
 
 **What the model test found.** Passing a key's overwritten versions in a memtable could land on a cleared one. And an older fault: GC left a version whose successor began the next segment.

@@ -1,17 +1,24 @@
 package io.stillframe.backup;
 
 import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
+import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -50,6 +57,67 @@ class UndoingTest extends ClusterFixture {
 
         assertThat(cluster.completed(cluster.startIncremental()).versions()).isZero();
         assertExact(cluster.completed(cluster.startFull()));
+    }
+
+    @Test
+    void aRestoreFromBeforeAnUpgradeRevivesNoDeletedKey() {
+        cluster.nodes.forEach(node -> node.release = Release.V0_7_0);
+        TestCluster old = cluster.replace(new Admin.Init());
+        JobInfo job = pauseRestoreOverDeletedKeys(old);
+        pass(5);
+        old.nodes.forEach(node -> dropOverwrittenDeletes(requireNonNull(node.disk.store())));
+        for (TestNode node : old.nodes) {
+            node.cutPower();
+            node.release = Release.CURRENT;
+            node.start();
+            pass(15);
+        }
+
+        old.ended(old.call(new JobCalls.CancelJob(job.job())));
+
+        assertThat(old.contents()).isEmpty();
+    }
+
+    @Test
+    void aLaterOneLeavesNoVersionOverTheDeletes() {
+        JobInfo job = pauseRestoreOverDeletedKeys(cluster);
+
+        cluster.ended(cluster.call(new JobCalls.CancelJob(job.job())));
+        pass(5);
+
+        assertThat(cluster.nodes)
+                .allSatisfy(node -> assertThat(versionsIn(requireNonNull(node.disk.store())))
+                        .hasSize(400));
+    }
+
+    private JobInfo pauseRestoreOverDeletedKeys(TestCluster target) {
+        target.load(200, 400);
+        target.completed(target.startFull());
+        target.write(IntStream.range(0, 200).mapToObj(TestCluster::key).toList(), -1);
+        target.set("restore.rate", "1KiB");
+        JobInfo job = target.until(target.startRestore(NEWEST, "key/"), shown -> shown.doneBytes() > 0);
+        return target.call(new JobCalls.PauseJob(job.job()));
+    }
+
+    /** As 0.7.0 does when it collects the newer runs, and leaves the deleted values in the oldest. */
+    private static void dropOverwrittenDeletes(Store store) {
+        List<Version> left = versionsIn(store).stream()
+                .filter(version ->
+                        version.isLive() || !store.latest(version.key()).isLive())
+                .toList();
+        Store.Batch batch = store.batch();
+        batch.clear(Span.ALL);
+        left.forEach(batch::put);
+        batch.commit();
+        store.flush();
+    }
+
+    private static List<Version> versionsIn(Store store) {
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            Selection retained = Selection.history(store.gcThreshold(), Long.MAX_VALUE);
+            return snapshot.read(Cursor.at(Key.EMPTY), Key.EMPTY, retained, new PageLimits(1 << 20, 1000))
+                    .versions();
+        }
     }
 
     private JobState cancelRollbackOn(DiskUse disk) {

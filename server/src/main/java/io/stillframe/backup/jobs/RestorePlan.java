@@ -48,7 +48,8 @@ record RestorePlan(
 
     /** For a dry run, which closes nothing. */
     RestorePlan comparingWith(long timestamp, long bytes) {
-        return new RestorePlan(source, asOf, closure, bytes, new Baseline(timestamp, false), visibleAt, following);
+        return new RestorePlan(
+                source, asOf, closure, bytes, new Baseline(timestamp, false, false), visibleAt, following);
     }
 
     RestorePlan withVisibleAt(long timestamp) {
@@ -60,7 +61,7 @@ record RestorePlan(
     }
 
     RestorePlan withBaselineAt(long timestamp) {
-        Baseline moved = new Baseline(timestamp, isPristine());
+        Baseline moved = new Baseline(timestamp, isPristine(), false);
         return new RestorePlan(source, asOf, closure, expectedBytes, moved, visibleAt, following);
     }
 

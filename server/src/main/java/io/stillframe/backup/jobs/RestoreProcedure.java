@@ -243,8 +243,9 @@ final class RestoreProcedure implements Procedure {
             if (plan.isPristine()) {
                 return fences.walk(fence::discard).thenApply(_ -> true);
             }
-            if (mode != RestoreMode.FOLLOW
-                    && plan.baseline() != null
+            // Without the deletes beneath its rows, older values would come back. A rollback has protected them itself.
+            if (plan.baseline() != null
+                    && (mode == RestoreMode.REPLACE || plan.baseline().keptByStores())
                     && term.cluster().hasReached(Release.V0_7_1)) {
                 return fences.walk(span -> fence.takeBack(span, plan.baselineAt()))
                         .thenApply(_ -> true);
