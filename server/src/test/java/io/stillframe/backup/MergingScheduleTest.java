@@ -161,13 +161,17 @@ class MergingScheduleTest extends ClusterFixture {
         moveLeasesToFirstNode();
         TestNode slow = cluster.nodes.getLast();
         slow.slowDownAudit(Duration.ofSeconds(3));
+        // The walk is then minutes from its next turn at the first key.
+        pass(45);
+        schedule(Duration.ZERO);
+        // An export would notice the difference itself. Its pass begins with the first key.
+        awaitBackup(BackupSummary::startsChain);
         Key first = TestCluster.key(0);
         Store.Batch batch = slow.disk.store().batch();
         batch.put(new Version(first, batch.latest(first).timestamp() + 1, new byte[1]));
         batch.commit();
-        schedule(Duration.ZERO);
 
-        pass(40);
+        pass(20);
 
         assertThat(cluster.call(new Mismatches.ListMismatches()).mismatches())
                 .extracting(Mismatches.Mismatch::node)
