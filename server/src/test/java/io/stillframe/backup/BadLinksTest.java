@@ -11,6 +11,7 @@ import io.stillframe.meta.Admin;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,22 @@ class BadLinksTest {
 
         simulator.network().heal();
         cluster.await(() -> client.put(TestCluster.key(0), new byte[3000]));
+    }
+
+    @Test
+    void noNodeIsCalledDownWhileAllLoseLargePackets() {
+        cluster.nodes.forEach(
+                node -> simulator.network().limitFramesFrom(node.process().machine(), 8000));
+        AsyncClient client = cluster.newClient(options -> options);
+        cluster.await(() -> client.put(TestCluster.key(0), new byte[9000]).handle((_, _) -> true));
+        List<String> warnings = new ArrayList<>();
+        for (int second = 0; second < 60; second++) {
+            warnings.addAll(cluster.call(new Admin.GetStatus()).warnings());
+            pass(1);
+        }
+
+        KnownIssue.expectedToFail(
+                "is down", () -> assertThat(warnings).noneMatch(warning -> warning.contains("is down")));
     }
 
     private Admin.RangeInfo range() {
