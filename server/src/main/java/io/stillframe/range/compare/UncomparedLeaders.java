@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -54,12 +55,21 @@ final class UncomparedLeaders {
         abstainedNanos.remove(new Voter(rangeId, member));
     }
 
-    /** The other voters that have not been shown to be unable ever to apply this leader's last writes to a state of their own. */
+    /**
+     * The other voters that have not been shown to be unable ever to apply this leader's last writes to a state of their own.
+     * One whose promotion is only logged counts if that can be committed without a copy.
+     */
     List<Integer> possibleWitnesses(Replica replica, Leadership leadership) {
-        return Stream.concat(replica.descriptor().voters().stream(), replica.raft.members().voters().stream())
+        Predicate<Integer> isAble = voter -> voter != node.id()
+                && !isLost.test(voter)
+                && !leadership.isBeyondLog(voter)
+                && !abstainedNanos.containsKey(new Voter(replica.id, voter));
+        List<Integer> logged = replica.raft.members().voters();
+        boolean mayApplyMore = replica.appliedIndex() < replica.raft.commit()
+                || 2 * (1 + logged.stream().filter(isAble).count()) > logged.size();
+        return Stream.concat(replica.descriptor().voters().stream(), mayApplyMore ? logged.stream() : Stream.empty())
                 .distinct()
-                .filter(voter -> voter != node.id() && !isLost.test(voter) && !leadership.isBeyondLog(voter))
-                .filter(voter -> !abstainedNanos.containsKey(new Voter(replica.id, voter)))
+                .filter(isAble)
                 .toList();
     }
 
