@@ -1,6 +1,6 @@
 # Probes for large packets make live nodes seem down
 
-**Open.** It came with [the fix for a node that loses large packets](node-that-loses-large-packets.md).
+No release had it. It came with [the fix for a node that loses large packets](node-that-loses-large-packets.md).
 
 **Found by** a tester of that fix, on real processes.
 
@@ -8,9 +8,9 @@
 Once it named two, said that no range had a majority, and offered `range repair --lost` if they were gone for good.
 Under the same fault, 0.7.0 called none down. Both builds served almost nothing meanwhile, and no read or write was answered wrongly.
 
-**Cause, by reading.** `LargePackets` sends its probes over the connection that carries the node's reports to the metadata leader.
+**Cause.** `LargePackets` sent its probes over the connection that carries the node's reports to the metadata leader.
 A lost probe blocks that connection until it is opened anew.
 
-**Test.** `BadLinksTest.noNodeIsCalledDownWhileAllLoseLargePackets`, marked as expected to fail.
+**Fix.** Probes have connections of their own. Once a node has probed, that costs one more for each peer.
 
-**Not tried.** A connection that carries only probes.
+**Test.** `BadLinksTest.noNodeIsCalledDownWhileAllLoseLargePackets`.

@@ -5,6 +5,7 @@ import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.range.olddisk.Absences;
+import io.stillframe.rpc.RpcCaller;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
@@ -32,7 +33,7 @@ final class LargePackets implements AutoCloseable {
 
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    /** Lets the node's reports, and so its warning, through the connections that the probes block. */
+    /** Between rounds, once the fault is known. */
     private static final Duration REST = Duration.ofSeconds(20);
 
     /** More than a jumbo frame holds. */
@@ -50,6 +51,10 @@ final class LargePackets implements AutoCloseable {
 
     private final Agent agent;
     private final Loop loop;
+
+    /** Its own, so that a lost probe holds up no other call. */
+    private final RpcCaller caller;
+
     private final Replicas replicas;
     private final Handicaps handicaps;
     private final Loop.Timer timer;
@@ -58,8 +63,9 @@ final class LargePackets implements AutoCloseable {
     private int badRounds;
 
     /** It lives on the control loop. */
-    LargePackets(Agent agent, Replicas replicas, Handicaps handicaps) {
+    LargePackets(Agent agent, RpcCaller caller, Replicas replicas, Handicaps handicaps) {
         this.agent = agent;
+        this.caller = caller;
         this.loop = agent.loop();
         this.replicas = replicas;
         this.handicaps = handicaps;
@@ -77,6 +83,7 @@ final class LargePackets implements AutoCloseable {
     @Override
     public void close() {
         timer.cancel();
+        caller.close();
     }
 
     private boolean areLost() {
@@ -115,10 +122,13 @@ final class LargePackets implements AutoCloseable {
                         RECONNECTION,
                         PAUSE,
                         Futures::isTransient,
-                        () -> agent.call(peer, new ProbeLink("", linkStalled), TIMEOUT))
-                .thenCompose(_ -> agent.call(peer, new ProbeLink(PADDING, false), TIMEOUT)
-                        .handle((_, failure) -> failure != null))
+                        () -> send(peer, new ProbeLink("", linkStalled)))
+                .thenCompose(_ -> send(peer, new ProbeLink(PADDING, false)).handle((_, failure) -> failure != null))
                 .exceptionally(_ -> false);
+    }
+
+    private CompletableFuture<Echo> send(int peer, ProbeLink probe) {
+        return agent.callPeer(caller, loop, peer, probe, TIMEOUT);
     }
 
     private void onRound(boolean bad) {

@@ -125,7 +125,7 @@ final class Services implements AgentConfig.Host {
         Handicaps handicaps = new Handicaps(agent, ranges);
         cpuShortage = new CpuShortage(agent, handicaps, environment.newLoop("pulse"), ranges);
         cutLinks = new CutLinks(agent, handicaps, replicas.ranges()::absences);
-        largePackets = new LargePackets(agent, replicas, handicaps);
+        largePackets = new LargePackets(agent, new RpcCaller(environment, loop, self), replicas, handicaps);
         fullPeers = new FullPeers(agent, ranges);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
         ranges.watchFullDisks(frontDoor::hasFullDisk);

@@ -135,8 +135,7 @@ class BadLinksTest {
             pass(1);
         }
 
-        KnownIssue.expectedToFail(
-                "is down", () -> assertThat(warnings).noneMatch(warning -> warning.contains("is down")));
+        assertThat(warnings).noneMatch(warning -> warning.contains("is down"));
     }
 
     private Admin.RangeInfo range() {

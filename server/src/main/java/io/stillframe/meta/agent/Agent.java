@@ -296,7 +296,7 @@ public final class Agent implements Cluster, AutoCloseable {
     }
 
     /** Any thread may call this, with the caller's loop. */
-    <R> CompletableFuture<R> callPeer(RpcCaller caller, Loop loop, int node, Call<R> call, Duration timeout) {
+    public <R> CompletableFuture<R> callPeer(RpcCaller caller, Loop loop, int node, Call<R> call, Duration timeout) {
         String address = roster.addressOf(node);
         if (address != null && call instanceof Directive && hasReached(Release.V0_7_1)) {
             return Errand.once(call, caller.wayTo(List.of(address), timeout));
