@@ -115,6 +115,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- [Undoing an import from before an upgrade revived deleted keys](undone-import-of-070-revives-deleted-keys.md)
 - **Open:** [A fingerprint of 0.7.0 cannot be compared once its chain is gone](old-fingerprint-cannot-be-compared-once-its-chain-is-gone.md)
 - [A former key skipped the comparison of a merged full](former-key-skips-the-comparison-of-a-merged-full.md)
 - [Verifying one backup erased another one's note of damage](verify-of-one-backup-erases-another-ones-damage-note.md)
@@ -318,7 +319,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - **Open:** [Damage in the log cost the whole node at once](damaged-logs-cost-whole-nodes.md)
 - **Open:** [One write of a damaged key stops a range of one replica](one-write-stops-a-lone-range.md)
 - [A split beside a stalled replica left its right half without a majority](split-beside-a-stalled-replica.md)
-- [A stalled replica's log grows without a limit of its own](stalled-replica-fills-the-disk.md)
+- **Open:** [A stalled replica's log grows without a limit of its own](stalled-replica-fills-the-disk.md)
 - [The comparison of replicas could report a false difference](audit-can-report-a-false-mismatch.md)
 - [A blocked log left a metadata leader that did nothing](blocked-log-output-leaves-a-dead-metadata-leader.md)
 - [Beside one cut link, a bad block on the leaseholder stopped its range](cut-link-keeps-the-lease-on-a-damaged-replica.md)
@@ -392,6 +393,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Range repair
 
+- [A repair of a last node's damaged keys never ended while clients retried them](second-repair-never-ends-under-retries.md)
+- [The listing offered moments that build on lost writes](list-offers-moments-with-lost-writes.md)
 - [A standby kept the lost writes of a backup that was deleted before a repair](standby-keeps-writes-of-a-backup-deleted-before-a-repair.md)
 - [A second repair brings back lost writes](second-repair-brings-back-writes-noted-as-lost.md)
 - [A repair sticks to files that a restore does not need](repair-sticks-to-files-that-a-restore-does-not-need.md)
@@ -426,6 +429,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Change feeds and breaks in history
 
+- **Open:** [Retries of a damaged key stop a feed](retries-of-a-damaged-key-stop-a-feed.md)
 - [A feed that waited withheld `resolved`](waiting-feed-withholds-resolved.md)
 - [A transaction whose anchor was down stopped the feeds of other keys](lost-anchor-stops-the-feeds-of-other-keys.md)
 - [A long restore or import gave feeds `TOOOLD`](long-load-gives-feeds-tooold.md)
@@ -480,6 +484,12 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- [A standby went back to an old full](standby-goes-back-to-an-old-full.md)
+- [A slow start let a large jump in](staggered-start-lets-a-large-jump-in.md)
+- [Probes for large packets make live nodes seem down](probes-make-live-nodes-seem-down.md)
+- [A `run` that kept losing stalled its client's other callers](losing-run-stalls-its-clients-other-callers.md)
+- [A leader waits for a voter that it cannot promote](leader-waits-for-a-voter-that-it-cannot-promote.md)
+- [An incremental by hand built on noted damage](incremental-by-hand-builds-on-noted-damage.md)
 - **Open:** [A value that changed in a memtable was served](value-that-changes-in-a-memtable-is-served.md)
 - [The time after a promotion was lost, and nothing said so](time-after-a-promotion-is-lost-unnamed.md)
 - [A starved node with few peers kept its leases beside a dead one](starved-node-beside-a-dead-one-keeps-its-leases.md)
