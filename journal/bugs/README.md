@@ -484,6 +484,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
+- **Open:** [A power cut brings an upgrade's refusals back](power-cut-brings-an-upgrades-refusals-back.md)
 - [A standby went back to an old full](standby-goes-back-to-an-old-full.md)
 - [A slow start let a large jump in](staggered-start-lets-a-large-jump-in.md)
 - [Probes for large packets make live nodes seem down](probes-make-live-nodes-seem-down.md)

@@ -6,4 +6,6 @@
 
 **Cause,** not confirmed. Each failing write holds the range for a flush.
 
-No fix was tried, and there is no test.
+No fix was tried.
+
+**Test.** `OnlyReplicaTest.aFeedGoesOnWhileClientsRetryWritesOfADamagedKey`, which is expected to fail.

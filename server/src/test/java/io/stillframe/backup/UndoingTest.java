@@ -15,6 +15,7 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
@@ -88,6 +89,26 @@ class UndoingTest extends ClusterFixture {
         assertThat(cluster.nodes)
                 .allSatisfy(node -> assertThat(versionsIn(requireNonNull(node.disk.store())))
                         .hasSize(400));
+    }
+
+    @Test
+    void aRollbackThatIsCancelledBeforeAnUpgradeLeavesNoVersion() {
+        cluster.nodes.forEach(node -> node.release = Release.V0_7_0);
+        TestCluster old = cluster.replace(new Admin.Init());
+        old.load(200, 400);
+        old.completed(old.startFull());
+        old.load(200, 10);
+        long before = old.await(old.client::now);
+        old.set("restore.rate", "1KiB");
+        JobInfo job = old.until(old.startReplace(NEWEST, "key/"), shown -> shown.doneBytes() > 0);
+
+        old.ended(old.call(new JobCalls.CancelJob(job.job())));
+
+        List<Version> rows =
+                old.await(() -> old.client.scan(Span.ALL, Request.LATEST, 1000)).rows();
+        assertThat(rows).hasSize(200).allMatch(row -> row.value().length == 10);
+        KnownIssue.expectedToFail(
+                "new versions", () -> assertThat(rows).as("new versions").noneMatch(row -> row.timestamp() > before));
     }
 
     private JobInfo pauseRestoreOverDeletedKeys(TestCluster target) {

@@ -12,6 +12,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.Ranges;
@@ -132,6 +133,23 @@ class OnlyReplicaTest {
         expectedToFail(
                 "The store is damaged",
                 () -> assertThat(restore.state()).as(restore.toString()).isEqualTo(JobState.COMPLETE));
+    }
+
+    @Test
+    void aFeedGoesOnWhileClientsRetryWritesOfADamagedKey() throws IOException {
+        damage();
+        long written = cluster.put("sound", "1");
+        IntStream.range(0, 8).forEach(_ -> keepWritingTheDamagedKey());
+        cluster.runFor(Duration.ofSeconds(1));
+
+        var page = cluster.client().changes(Span.ofPrefix(Key.of("sound")), written - 1, 10, Duration.ofSeconds(1));
+        cluster.eventually("the feed's answer", page::isDone);
+
+        expectedToFail("to be completed", () -> assertThat(page).isCompleted());
+    }
+
+    private void keepWritingTheDamagedKey() {
+        cluster.client().increment(DAMAGED, 1).whenComplete((_, _) -> keepWritingTheDamagedKey());
     }
 
     private static Write reading(int keys, Key last) {

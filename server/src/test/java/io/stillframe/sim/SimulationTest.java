@@ -2,6 +2,7 @@ package io.stillframe.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,6 +25,11 @@ class SimulationTest {
 
         assertThat(hashes.subList(4, 7)).isEqualTo(hashes.subList(0, 3));
         assertThat(hashes.subList(0, 4)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aPowerCutJustAfterAnUpgradeBringsNoRefusalBack() {
+        KnownIssue.expectedToFail("`run` works only once", () -> Scenario.CLUSTER.run(40233));
     }
 
     @Test
