@@ -12,11 +12,16 @@ again, so the node keeps its data.
 **A wrong guess** was that RocksDB's protection would do. Users' rows are in our own memtables, and only system rows reach RocksDB's. Its Java API has no setter for
 `memtable_protection_bytes_per_key`, but takes it as a property, so that is now on. Its write batches stay unprotected: ours are handed over as finished bytes.
 
-**Open.** A flipped bit in the memtable's index hides a row until the flush, so an older version is served. A key or timestamp that changes can hide its row from a scan
-likewise, until the flush stops the node. And a value can change between its check and the socket. No checksum closes the last gap: that takes asking two replicas for every read, or memory with ECC.
+**Second fix.** A flipped bit could still hide a row: in the hash index, in a key or timestamp that a scan only passes, or in the list of rows, where it
+lost the row for good if it gave another row's address. Now the arena gives out only addresses of even parity, and a slot of the index has even parity too.
+A binary search checks the two rows beside its end, since any row that misled it is one of those.
+
+**What no fix can close.** A value can change between its check and the socket, and so can any field or register. Closing that takes memory with ECC, or asking
+two replicas for every read. The largest unchecked part is the cached filters and indexes of segments, where a flipped bit hides keys from gets until its page is evicted.
+Checking a page at each use was not tried: a get would read kilobytes of each run instead of four words, and the gap would only narrow.
 
 **In a mixed cluster** nothing differs, since no stored or sent byte changes.
 
-**Tests.** `ChangedMemoryTest`, whose test of the index is expected to fail.
+**Tests.** `ChangedMemoryTest`. `RibbonFilterTest.aBitThatFlipsInMemoryHidesNoKey` is expected to fail.
 
-**Cost.** Eight bytes of memory for each unflushed row, and a CRC32C of the row at each write and read of it. It was not timed.
+**Cost.** Eight to ten bytes of memory for each unflushed row, a CRC32C of the row at each write and read of it, and two more for each sorted piece that a scan enters. It was not timed.

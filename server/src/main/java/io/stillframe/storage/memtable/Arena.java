@@ -6,6 +6,8 @@ import java.util.Arrays;
 /**
  * Bytes that never move, in a few large arrays, so that the garbage collector has little to trace. Addresses rise in
  * the order of allocation. One thread allocates; any thread may read at an address that was safely published.
+ *
+ * <p>Every address has an even number of bits set, so that no flipped bit makes it another row's.
  */
 final class Arena {
     private static final int OFFSET_BITS = 18;
@@ -15,21 +17,30 @@ final class Arena {
 
     private static final int CHUNK_BYTES_MIN = 1024;
 
+    /** Of any three numbers in a row, one has an even number of bits set. */
+    private static final int PADDING_MAX = 2;
+
     private volatile byte[][] chunks = {Bytes.NONE};
     private int chunk;
     private int used;
     private long bytes;
 
-    int allocate(int length) {
-        if (length > chunks[chunk].length - used) {
-            addChunk(Math.max(length, Math.clamp(bytes / 4, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX)));
+    /** An address with this many free bytes before it, and from it on. */
+    int allocate(int before, int length) {
+        int most = PADDING_MAX + before + length;
+        if (most > chunks[chunk].length - used) {
+            addChunk(Math.max(most, Math.clamp(bytes / 4, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX)));
         }
-        int address = Math.multiplyExact(chunk, 1 << OFFSET_BITS) + used;
-        used += length;
+        int address = Math.multiplyExact(chunk, 1 << OFFSET_BITS) + used + before;
+        while (!Seals.hasEvenParity(address)) {
+            address++;
+        }
+        used = offset(address) + length;
         return address;
     }
 
     byte[] data(int address) {
+        Seals.require(Seals.hasEvenParity(Integer.toUnsignedLong(address)));
         return chunks[address >>> OFFSET_BITS];
     }
 

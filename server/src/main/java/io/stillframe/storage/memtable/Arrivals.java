@@ -70,6 +70,7 @@ final class Arrivals {
     }
 
     private long timestampAt(int address) {
+        Seals.checkHeader(arena.data(address), Arena.offset(address));
         return Row.timestamp(arena.data(address), Arena.offset(address));
     }
 }

@@ -22,7 +22,7 @@ public final class Memtable {
     private final Arrivals arrivals = new Arrivals(arena);
     private final SortedPieces pieces = new SortedPieces(arena, arrivals);
 
-    /** Open addressing, at most half full. A slot is the high half of a key's hash, and its newest row's address. */
+    /** Open addressing, at most half full. A slot is a key's {@linkplain #tagOf tag}, and its newest row's address. */
     private volatile AtomicLongArray slots;
 
     private volatile int[] addresses;
@@ -40,14 +40,14 @@ public final class Memtable {
         long hash = Row.hash(key);
         int slot = slotOf(slots, key, hash);
         int previous = (int) slots.getPlain(slot);
-        int address = arena.allocate(Seals.BYTES + Row.bytesOf(version)) + Seals.BYTES;
+        int address = arena.allocate(Seals.BYTES, Row.bytesOf(version));
         Row.write(arena.data(address), Arena.offset(address), version);
         Seals.put(arena.data(address), Arena.offset(address), previous);
         if (rows == addresses.length) {
             addresses = Arrays.copyOf(addresses, 2 * rows);
         }
         addresses[rows++] = address;
-        slots.setRelease(slot, (hash >>> Integer.SIZE << Integer.SIZE) | address);
+        slots.setRelease(slot, (tagOf(hash) << Integer.SIZE) | address);
         if (previous == NONE && ++keys > slots.length() / 2) {
             grow();
         }
@@ -103,13 +103,21 @@ public final class Memtable {
     }
 
     private int slotOf(AtomicLongArray index, Key key, long hash) {
+        long tag = tagOf(hash);
         for (int slot = home(index, hash); ; slot = (slot + 1) & (index.length() - 1)) {
             long entry = index.getAcquire(slot);
+            Seals.require(Seals.hasEvenParity(entry));
             int address = (int) entry;
-            if (address == NONE || ((entry ^ hash) >>> Integer.SIZE == 0 && hasKey(address, key))) {
+            if (address == NONE || (entry >>> Integer.SIZE == tag && hasKey(address, key))) {
                 return slot;
             }
         }
+    }
+
+    /** The top 31 bits of the hash, and their parity. */
+    private static long tagOf(long hash) {
+        long half = hash >>> Integer.SIZE;
+        return half ^ (Long.bitCount(half) & 1);
     }
 
     /** A row whose key has changed would pass for another key's, and an older version would be served. */

@@ -65,6 +65,7 @@ final class MemtableRows extends RowSource {
                 index = middle + 1;
             }
         }
+        Seals.checkAround(arena, addresses, index);
     }
 
     /** A key's cleared rows sort before its others, though they may be the newer, so they count as before. */

@@ -17,10 +17,12 @@ record PieceStretches(MemtableView recent, int[] addresses, Selection selection)
                 0,
                 addresses.length,
                 index -> Row.compareKey(arena.data(addresses[index]), Arena.offset(addresses[index]), end.key()) < 0);
+        Seals.checkAround(arena, addresses, before);
         if (before <= blocks) {
             return Interval.ALL.start();
         }
         int first = addresses[before - blocks];
+        Seals.check(arena, first);
         return Cursor.at(Row.key(arena.data(first), Arena.offset(first)));
     }
 

@@ -36,6 +36,17 @@ final class Seals {
         require(Fields.getInt(data, at - BYTES) == checksum(data, at, Row.bytes(data, at)));
     }
 
+    /** Checks where a binary search has ended. If a changed row has misled it, that row is on one side of this place. */
+    static void checkAround(Arena arena, int[] sorted, int place) {
+        for (int index = Math.max(0, place - 1); index <= place && index < sorted.length; index++) {
+            check(arena, sorted[index]);
+        }
+    }
+
+    static boolean hasEvenParity(long bits) {
+        return Long.bitCount(bits) % 2 == 0;
+    }
+
     static void require(boolean unchanged) {
         Invariants.check(unchanged, "an unflushed row does not change. Check this machine's memory");
     }

@@ -3,7 +3,6 @@ package io.stillframe.storage.memtable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -62,18 +61,71 @@ class ChangedMemoryTest {
     @Test
     void aFlippedBitOfTheIndexHidesNoRow() throws ReflectiveOperationException {
         MemtableView view = withTwoVersions();
-        Field field = Memtable.class.getDeclaredField("slots");
-        field.setAccessible(true);
-        AtomicLongArray slots = (AtomicLongArray) field.get(view.table());
+        AtomicLongArray slots = (AtomicLongArray) fieldOf(view, "slots");
 
-        for (int slot = 0; slot < slots.length(); slot++) {
-            slots.updateAndGet(slot, entry -> entry == 0 ? 0 : entry ^ (1L << 40));
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            flipInEach(slots, 1L << bit);
+            assertThatThrownBy(() -> view.find(KEY, Row.hash(KEY), 20)).hasMessageContaining(NOTICED);
+            flipInEach(slots, 1L << bit);
         }
 
-        String reason = "the newest version";
-        KnownIssue.expectedToFail(
-                reason,
-                () -> assertThat(view.find(KEY, Row.hash(KEY), 20)).as(reason).isEqualTo(NEWEST));
+        assertThat(view.find(KEY, Row.hash(KEY), 20)).isEqualTo(NEWEST);
+    }
+
+    @Test
+    void aFlippedBitOfAnAddressDropsNoRowFromAFlush() throws ReflectiveOperationException {
+        MemtableView view = withRowsOf32Bytes();
+        int[] addresses = (int[]) fieldOf(view, "addresses");
+
+        for (int row = 0; row < view.rows(); row++) {
+            for (int bit = 0; bit < Integer.SIZE; bit++) {
+                addresses[row] ^= 1 << bit;
+                assertThatThrownBy(view::allRows).hasMessageContaining(NOTICED);
+                addresses[row] ^= 1 << bit;
+            }
+        }
+    }
+
+    @Test
+    void aKeyThatChangesAfterItWasSortedHidesNoRowFromAScan() {
+        MemtableView view = withRowsOf32Bytes();
+        Interval wanted = Interval.of(Key.of("c"));
+        view.sources(_ -> wanted, Selection.EVERYTHING);
+        int middle = view.table().address(view.rows() / 2);
+
+        view.table().arena().data(middle)[Arena.offset(middle) + Row.HEADER_BYTES] ^= 0x40;
+
+        assertThatThrownBy(() -> view.sources(_ -> wanted, Selection.EVERYTHING)).hasMessageContaining(NOTICED);
+    }
+
+    @Test
+    void aTimestampThatChangesHidesNoRowFromAScan() {
+        withRowsOf32Bytes();
+        open.put(NEWEST);
+        MemtableView view = open.present();
+
+        Row.stamp(view.table().arena().data(view.lastAddress()), Arena.offset(view.lastAddress()), 21);
+
+        assertThatThrownBy(() -> view.sources(_ -> Interval.ALL, Selection.stateAt(20))).hasMessageContaining(NOTICED);
+    }
+
+    private static void flipInEach(AtomicLongArray slots, long bit) {
+        for (int slot = 0; slot < slots.length(); slot++) {
+            slots.set(slot, slots.get(slot) ^ bit);
+        }
+    }
+
+    private static Object fieldOf(MemtableView view, String name) throws ReflectiveOperationException {
+        Field field = Memtable.class.getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(view.table());
+    }
+
+    private MemtableView withRowsOf32Bytes() {
+        for (char key = 'a'; key <= 'p'; key++) {
+            open.put(new Version(Key.of(String.valueOf(key)), 10, new byte[32 - Seals.BYTES - Row.HEADER_BYTES - 1]));
+        }
+        return open.present();
     }
 
     private MemtableView withTwoVersions() {

@@ -2,6 +2,7 @@ package io.stillframe.storage.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.storage.row.Bytes;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -38,6 +39,17 @@ class RibbonFilterTest {
 
         assertThat(mistakes).isLessThan((PROBES >> columns) * 5L / 4);
         assertThat(filter.length * 8.0 / 2048 / columns).isLessThan(1.13);
+    }
+
+    @Test
+    void aBitThatFlipsInMemoryHidesNoKey() {
+        long[] hashes = random.longs(2048).toArray();
+        byte[] filter = filterOf(hashes, RibbonFilter.COLUMNS);
+
+        filter[100] ^= 1;
+
+        String reason = "keys that the filter denies";
+        KnownIssue.expectedToFail(reason, () -> assertThat(LongStream.of(hashes).filter(hash -> !RibbonFilter.mayHold(filter, 0, hash))).as(reason).isEmpty());
     }
 
     private static byte[] filterOf(long[] hashes, int columns) {
