@@ -22,6 +22,6 @@ would lose it unnoticed. `restore --replace` over the block still fails, since i
 
 **In a mixed cluster** nothing differs: no other replica applies the entry, and its receipt is an ordinary failure.
 
-**Tests.** `OnlyReplicaTest`, of which `aRestoreReplacesADamagedKey` is expected to fail.
+**Tests.** `OnlyReplicaTest`, of which `aRestoreReplacesADamagedKey` and `aRangeWhoseReplayMeetsABadBlockServesItsOtherKeys` are expected to fail.
 
-**Cost.** Each such write holds its range up for a flush.
+**Cost.** Such a write holds its range up for a flush, though [its retries do not](retries-of-a-damaged-key-stop-a-feed.md).

@@ -17,11 +17,13 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.Ranges;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A cluster of one node on real files, with and without a bad block. */
 class OnlyReplicaTest {
     private static final Key DAMAGED = Key.of("{group}damaged");
+    private static final Key COUNTER = Key.of("{group}counter");
+    private static final Duration UNTIL_FLUSHED = Duration.ofSeconds(150);
 
     private final byte[] value = new byte[1 << 20];
     private SavedCluster saved;
@@ -72,10 +76,13 @@ class OnlyReplicaTest {
     @Test
     void aPlainWriteReplacesADamagedKey() throws IOException {
         damage();
+        awaitFailure(1);
 
         cluster.put(DAMAGED.toString(), "41");
 
         assertThat(cluster.result(cluster.client().increment(DAMAGED, 1))).isEqualTo(42);
+        saved.crashAndStart(1);
+        assertThat(cluster.get(DAMAGED.toString())).isEqualTo("42");
     }
 
     @ParameterizedTest
@@ -145,7 +152,94 @@ class OnlyReplicaTest {
         var page = cluster.client().changes(Span.ofPrefix(Key.of("sound")), written - 1, 10, Duration.ofSeconds(1));
         cluster.eventually("the feed's answer", page::isDone);
 
-        expectedToFail("to be completed", () -> assertThat(page).isCompleted());
+        assertThat(page).isCompleted();
+    }
+
+    @Test
+    void aPipelineOfSuchWritesHoldsUpNoneOfTheWritesBetweenThem() throws IOException {
+        damage();
+
+        List<CompletableFuture<Long>> failing = new ArrayList<>();
+        for (int i = 0; i < 500; i++) {
+            failing.add(cluster.client().increment(DAMAGED, 1));
+            cluster.client().increment(COUNTER, 1);
+        }
+
+        assertThat(cluster.result(cluster.client().increment(COUNTER, 1))).isEqualTo(501);
+        cluster.eventually("their ends", () -> failing.stream().allMatch(CompletableFuture::isDone));
+        assertThat(failing)
+                .allSatisfy(write -> assertThat(write.exceptionNow()).hasMessageContaining("The store is damaged"));
+    }
+
+    @Test
+    void writesTryAKeyAgainThatCouldNotBeReadForAWhile() throws IOException {
+        byte[] sound = damage();
+        awaitFailure(1);
+        Files.write(saved.largestFile(1), sound);
+
+        cluster.runFor(Duration.ofSeconds(31));
+
+        cluster.result(cluster.client().write(reading(1, DAMAGED)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRetryFailsInAReplayTooWhetherOrNotThatCanReadTheKey(boolean canRead) throws IOException {
+        byte[] sound = damage();
+        awaitFailure(1);
+        awaitFailure(1);
+        awaitFailure(Limits.ORDINARY_KEYS_MAX + 1);
+        if (canRead) {
+            Files.write(saved.largestFile(1), sound);
+        }
+
+        saved.crashAndStart(1);
+
+        assertThat(cluster.result(cluster.client().increment(COUNTER, 1))).isEqualTo(1);
+    }
+
+    @Test
+    void aConfirmedWriteWhoseReplayMeetsABadBlockIsNeverTakenForFailed() throws IOException {
+        byte[] sound = crashAfterAWriteWhoseKeyThenGoesBad();
+
+        var counter = cluster.client().get(COUNTER);
+        cluster.eventually("an answer", counter::isDone);
+        assertThat(counter.isCompletedExceptionally() || counter.join().isLive())
+                .isTrue();
+
+        Files.write(saved.largestFile(1), sound);
+        assertThat(cluster.get(COUNTER.toString())).isEqualTo("1");
+    }
+
+    @Test
+    void aRangeWhoseReplayMeetsABadBlockServesItsOtherKeys() throws IOException {
+        cluster.put("sound", "1");
+        crashAfterAWriteWhoseKeyThenGoesBad();
+
+        var read = cluster.client().get(Key.of("sound"));
+        cluster.eventually("an answer", read::isDone);
+
+        expectedToFail("to be completed", () -> assertThat(read).isCompleted());
+    }
+
+    private byte[] crashAfterAWriteWhoseKeyThenGoesBad() throws IOException {
+        cluster.runFor(UNTIL_FLUSHED);
+        cluster.result(cluster.client().write(countingAfter(reading(1, DAMAGED))));
+        byte[] sound = damageAtOnce();
+        saved.crashAndStart(1);
+        return sound;
+    }
+
+    private void awaitFailure(int keysRead) {
+        var write = cluster.client().write(countingAfter(reading(keysRead, DAMAGED)));
+        cluster.eventually("its end", write::isDone);
+        assertThat(write.exceptionNow()).hasMessageContaining("The store is damaged");
+    }
+
+    private static Write countingAfter(Write write) {
+        List<Step> steps = new ArrayList<>(write.steps());
+        steps.add(new Step.Increment(COUNTER, 1));
+        return new Write(List.of(), steps, false);
     }
 
     private void keepWritingTheDamagedKey() {
@@ -165,8 +259,15 @@ class OnlyReplicaTest {
         return cluster.call(show);
     }
 
-    private void damage() throws IOException {
-        cluster.runFor(Duration.ofSeconds(150));
+    /** Returns the file's bytes from before. */
+    private byte[] damage() throws IOException {
+        cluster.runFor(UNTIL_FLUSHED);
+        return damageAtOnce();
+    }
+
+    private byte[] damageAtOnce() throws IOException {
+        byte[] sound = Files.readAllBytes(saved.largestFile(1));
         saved.damageValue(1, value);
+        return sound;
     }
 }

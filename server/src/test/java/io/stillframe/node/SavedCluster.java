@@ -138,6 +138,23 @@ final class SavedCluster implements AutoCloseable {
         node.startOn(directory);
     }
 
+    /** Closing flushes the store, so the node starts on a copy from before that. */
+    void crashAndStart(int number) throws IOException {
+        TestNode node = cluster.nodes.get(number - 1);
+        DataDirectory directory = directories.get(number - 1);
+        Path spare = Files.createTempDirectory(folder, "crash");
+        node.kill();
+        SavedFiles.copy(storeOf(number), spare.resolve("open"));
+        directory.closeStore();
+        Files.move(storeOf(number), spare.resolve("closed"));
+        Files.move(spare.resolve("open"), storeOf(number));
+        node.startOn(directory);
+    }
+
+    private Path storeOf(int number) {
+        return folder.resolve("node-" + number + "/data/store");
+    }
+
     void restartWithFullDisk(int number) {
         restartWith(number, "use", _ -> SimDisk.FULL);
     }
@@ -176,7 +193,7 @@ final class SavedCluster implements AutoCloseable {
 
     /** RocksDB may delete a table meanwhile, at which {@code Files.walk} would throw. */
     Path largestFile(int number) {
-        Path store = folder.resolve("node-" + number + "/data/store");
+        Path store = storeOf(number);
         return Stream.of(store, store.resolve("history"))
                 .flatMap(directory -> Stream.of(directory.toFile().listFiles()))
                 .max(Comparator.comparingLong(File::length))

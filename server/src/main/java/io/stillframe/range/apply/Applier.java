@@ -2,8 +2,8 @@ package io.stillframe.range.apply;
 
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Knob;
+import io.stillframe.protocol.Key;
 import io.stillframe.raft.Entry;
-import io.stillframe.raft.Leadership;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.RangeLoop;
@@ -92,7 +92,7 @@ public final class Applier {
     private final ReplicaScheduler scheduler;
     private final ApplyMeter meter;
     private final Parcels parcels;
-    private final Flusher flusher;
+    private final DamagedWrites damagedWrites;
     private final Listener listener;
     private final ReplicaQueue ready = new ReplicaQueue(ReplicaQueue.Purpose.APPLY);
     private final Stopwatch backlog;
@@ -114,7 +114,7 @@ public final class Applier {
             ColdKeys coldKeys,
             DamageWatch damage,
             Parcels parcels,
-            Flusher flusher,
+            DamagedWrites damagedWrites,
             Listener listener) {
         this.node = node;
         this.replicas = replicas;
@@ -126,7 +126,7 @@ public final class Applier {
         this.writerBusy = new Stopwatch(node.loop());
         this.meter = meter;
         this.parcels = parcels;
-        this.flusher = flusher;
+        this.damagedWrites = damagedWrites;
         this.listener = listener;
         this.backlog = new Stopwatch(node.loop());
         this.coldKeys = coldKeys;
@@ -248,14 +248,15 @@ public final class Applier {
         }
         replica.hold();
         replica.onDispatched(entry.index());
+        RangeState state = replica.state();
         largeWrites.begin(() -> {
             try {
-                LargeWrite large = LargeWrite.evaluate(entry, store);
+                LargeWrite large = LargeWrite.evaluate(state, entry, store);
                 node.loop().execute(() -> onEvaluated(replica, entry, large));
             } catch (DamagedStoreException found) {
                 node.loop().execute(() -> {
                     largeWrites.end();
-                    onDamage(replica, entry, found);
+                    onDamage(replica, entry, List.of(), found);
                 });
             }
         });
@@ -340,7 +341,7 @@ public final class Applier {
                     resumable.add(resumption);
                     scheduler.requestRound();
                 },
-                found -> onDamage(replica, waiting.getFirst(), found));
+                found -> onDamage(replica, waiting.getFirst(), result.coldKeys(), found));
     }
 
     private void parkIfLacking(Replica replica, Applied result) {
@@ -372,11 +373,11 @@ public final class Applier {
     }
 
     /** A task of the replica's may still be with the writer, which will do nothing with it. */
-    private void onDamage(Replica replica, Entry entry, DamagedStoreException found) {
+    private void onDamage(Replica replica, Entry entry, List<Key> awaited, DamagedStoreException found) {
         damage.noted(found);
         writer.run(_ -> {}, () -> {
-            if (decidesAlone(replica, entry)) {
-                fail(replica, entry, found);
+            if (damagedWrites.mayFail(replica, entry)) {
+                damagedWrites.fail(replica, entry, awaited, found, (task, result) -> onFailed(replica, task, result));
             } else {
                 replica.letGo();
                 replica.stall();
@@ -385,28 +386,12 @@ public final class Applier {
         });
     }
 
-    /** An entry of an earlier term may have been applied and confirmed before a crash. */
-    private boolean decidesAlone(Replica replica, Entry entry) {
-        Leadership leadership = replica.raft.leadership();
-        return leadership != null
-                && entry.index() >= leadership.firstIndex()
-                && replica.descriptor().members().equals(List.of(node.id()));
-    }
-
-    /** A replay might be able to read the key. So nobody hears of the failure, and nothing follows it, until it is on disk. */
-    private void fail(Replica replica, Entry entry, DamagedStoreException found) {
-        LargeWrite failing = LargeWrite.failing(entry, found.getMessage() + " No other node has this range.");
-        ApplyTask task = new ApplyTask(replica.state(), List.of(entry), null, failing, Map.of());
-        replica.onDispatched(entry.index());
-        writer.call(
-                stored -> stored.apply(List.of(task)).getFirst(),
-                result -> flusher.whenFlushed(() -> {
-                    if (!replica.isGone()) {
-                        replica.letGo();
-                        report(replica, task, result);
-                        enqueue(replica);
-                    }
-                }));
+    private void onFailed(Replica replica, ApplyTask task, Applied result) {
+        if (!replica.isGone()) {
+            replica.letGo();
+            report(replica, task, result);
+            enqueue(replica);
+        }
     }
 
     private void report(Replica replica, ApplyTask task, Applied result) {

@@ -160,7 +160,7 @@ public final class ColdKeys {
         private void evaluateFirst() {
             Entry first = entries.getFirst();
             try {
-                resume(new ApplyTask(state, List.of(first), null, LargeWrite.evaluate(first, store), Map.of()));
+                resume(new ApplyTask(state, List.of(first), null, LargeWrite.evaluate(state, first, store), Map.of()));
             } catch (DamagedStoreException damage) {
                 budget.release(heldBytes.get());
                 node.loop().execute(() -> onDamage.accept(damage));

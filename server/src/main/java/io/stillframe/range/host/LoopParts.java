@@ -12,6 +12,7 @@ import io.stillframe.range.apply.Applier;
 import io.stillframe.range.apply.ApplyMeter;
 import io.stillframe.range.apply.Baselines;
 import io.stillframe.range.apply.ColdKeys;
+import io.stillframe.range.apply.DamagedWrites;
 import io.stillframe.range.apply.ExpiryHorizon;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.LargeWrites;
@@ -136,6 +137,8 @@ final class LoopParts implements Replica.Events {
         ColdKeys coldKeys = new ColdKeys(node, shared.store);
         applyMeter = new ApplyMeter(clock::now);
         LargeWrites largeWrites = new LargeWrites(environment);
+        DamagedWrites damagedWrites =
+                new DamagedWrites(node, shared.store, writer, flusher, () -> config.hasReached(Release.V0_7_1));
         appliers = loops.map(own -> new Applier(
                 node,
                 replicas,
@@ -148,7 +151,7 @@ final class LoopParts implements Replica.Events {
                 coldKeys,
                 shared.damage,
                 parcels,
-                flusher,
+                damagedWrites,
                 lifecycle));
         for (RangeLoop own : loops.all()) {
             Applier applier = appliers.all().get(own.number());

@@ -63,6 +63,9 @@ final class EntryApplier {
     /** What was last found for the entry in hand. Each look at the cache is a copy, and most writes read one key. */
     private @Nullable Version lastFound;
 
+    /** What the entry in hand does, if that is known without reading its keys. */
+    private @Nullable LargeWrite known;
+
     EntryApplier(ApplyTask task, Store.Batch batch, JournalPage journal, ReplyRoom replies, LongPredicate diskRoom) {
         this.task = task;
         this.state = task.state();
@@ -88,7 +91,8 @@ final class EntryApplier {
             check(entry.index() == state.applied.index() + 1, "entries are applied in order");
             check(entry.timestamp() > state.applied.timestamp(), "timestamps rise in log order");
             LogCommand command = commandIn(entry);
-            boolean cold = task.large() == null && !areAtHand(keysRead(command));
+            known = task.large() == null ? state.unreadable.failureOf(entry, command) : task.large();
+            boolean cold = known == null && !areAtHand(keysRead(command));
             lackedBytes = cold ? 0 : takeDiskRoom(command);
             state.parked = cold || lackedBytes > 0;
             if (state.parked) {
@@ -109,9 +113,8 @@ final class EntryApplier {
 
     /** Returns 0, or the bytes for which there is no room. That decides only when the entry is applied, never what it does. */
     private long takeDiskRoom(@Nullable LogCommand command) {
-        LargeWrite large = task.large();
         WriteCost cost =
-                large == null ? WriteCost.of(command, key -> latest(key).logicalBytes()) : large.cost;
+                known == null ? WriteCost.of(command, key -> latest(key).logicalBytes()) : known.cost;
         long bytes = cost.rewrittenBytes();
         return bytes == 0 || diskRoom.test(bytes) ? 0 : bytes;
     }
@@ -125,6 +128,11 @@ final class EntryApplier {
         Response response = command == null ? applyBare(entry) : apply(command, entry);
         if (state.shape != before) {
             effects.addReshaped(state.shape, timestamp);
+        }
+        if (known != null && !known.unreadable.keys().isEmpty()) {
+            state.unreadable = known.unreadable;
+        } else if (state.shape != before || timestamp > state.unreadable.until()) {
+            state.unreadable = UnreadableKeys.NONE;
         }
         state.hash = state.form == LogForm.TAGGED ? effects.value() : 0;
         if (born != null) {
@@ -146,6 +154,7 @@ final class EntryApplier {
             effects.addVersion(version);
         }
         batch.put(version);
+        state.unreadable = state.unreadable.without(version.key());
         replies.countVersion(version);
     }
 
@@ -180,7 +189,11 @@ final class EntryApplier {
         Set<Key> seen = new LinkedHashSet<>(keysRead(commandIn(waiting.getFirst())));
         List<Key> cold = new ArrayList<>(seen);
         for (Entry entry : waiting.subList(1, waiting.size())) {
-            for (Key key : keysRead(commandIn(entry))) {
+            LogCommand command = commandIn(entry);
+            if (state.unreadable.failureOf(entry, command) != null) {
+                continue;
+            }
+            for (Key key : keysRead(command)) {
                 if (seen.add(key) && atHand(key) == null) {
                     cold.add(key);
                 }
@@ -304,13 +317,11 @@ final class EntryApplier {
     }
 
     private Outcome evaluate(Write write, Consumer<Version> versions) {
-        LargeWrite large = task.large();
-        return large == null ? WriteEvaluator.apply(write, timestamp, latest, versions) : large.trial.applyTo(versions);
+        return known == null ? WriteEvaluator.apply(write, timestamp, latest, versions) : known.trial.applyTo(versions);
     }
 
     private Trial tryOut(Write write) {
-        LargeWrite large = task.large();
-        return large == null ? WriteEvaluator.tryOut(write, timestamp, latest) : large.trial;
+        return known == null ? WriteEvaluator.tryOut(write, timestamp, latest) : known.trial;
     }
 
     private boolean isFenced(Write write) {

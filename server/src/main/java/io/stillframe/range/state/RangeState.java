@@ -36,6 +36,8 @@ public final class RangeState {
     @Nullable
     Holds holds;
 
+    UnreadableKeys unreadable = UnreadableKeys.NONE;
+
     private HeldKeys heldKeys = HeldKeys.NONE;
     private Sessions sessions;
 

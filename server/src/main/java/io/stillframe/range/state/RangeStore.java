@@ -192,6 +192,7 @@ public final class RangeStore {
         long receiptBytesBefore = state.receiptBytesInMemory();
         RangeShape before = state.shape;
         LogForm formBefore = state.form;
+        UnreadableKeys unreadableBefore = state.unreadable;
         boolean staysConfirmed = state.isConfirmed()
                 && !task.hasData()
                 && (task.absorbed() == null || task.absorbed().isConfirmed());
@@ -203,7 +204,7 @@ public final class RangeStore {
                 result.born().confirm();
             }
         }
-        if (state.shape == before && state.form == formBefore) {
+        if (state.shape == before && state.form == formBefore && state.unreadable.equals(unreadableBefore)) {
             page.addPosition(state);
         } else {
             noteForm(state);

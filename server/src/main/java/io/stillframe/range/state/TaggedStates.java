@@ -2,13 +2,16 @@ package io.stillframe.range.state;
 
 import static io.stillframe.protocol.ByteReader.malformed;
 import static io.stillframe.range.state.StoredNumbers.TRUSTS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.hold.Holds;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,12 @@ final class TaggedStates {
 
     /** A copy sends this field behind the sessions of its receipts. */
     static final int HOLDS = 12;
+
+    private static final int UNREADABLE = 13;
+
+    // The fields of unreadable keys, beside UNTIL.
+    private static final int KEY = 1;
+    private static final int REASON = 2;
 
     // The fields of a descriptor or a fence.
     private static final int ID = 1;
@@ -77,6 +86,7 @@ final class TaggedStates {
         }
         writeProgress(out, PROGRESS, state);
         out.varint(TRUST, TRUSTS.numberOf(state.trust));
+        writeUnreadable(out, state.unreadable);
         start = out.begin(SESSIONS);
         TaggedReceipts.writeSessions(out, sessions);
         out.end(start);
@@ -98,6 +108,7 @@ final class TaggedStates {
         Sessions sessions = new Sessions();
         Trust trust = Trust.TRUSTED;
         Holds holds = null;
+        UnreadableKeys unreadable = UnreadableKeys.NONE;
         while (in.next()) {
             switch (in.number()) {
                 case DESCRIPTOR -> descriptor = readDescriptor(in.fields());
@@ -109,6 +120,7 @@ final class TaggedStates {
                     holds = new Holds();
                     TaggedTransactions.readInto(holds, in.fields(), Anchors.repeated());
                 }
+                case UNREADABLE -> unreadable = readUnreadable(in.fields());
                 case TRUST -> trust = TRUSTS.constantOf(in.count());
                 default -> in.skip();
             }
@@ -122,7 +134,32 @@ final class TaggedStates {
         progress.applyTo(state);
         state.trust = trust;
         state.holds = holds;
+        state.unreadable = unreadable;
         return state;
+    }
+
+    private static void writeUnreadable(FieldWriter out, UnreadableKeys unreadable) {
+        if (!unreadable.keys().isEmpty()) {
+            int start = out.begin(UNREADABLE);
+            unreadable.keys().forEach(key -> out.bytes(KEY, key.bytes()));
+            out.bytes(REASON, unreadable.reason().getBytes(UTF_8));
+            out.fixed(UNTIL, unreadable.until()).end(start);
+        }
+    }
+
+    private static UnreadableKeys readUnreadable(FieldReader in) {
+        Set<Key> keys = new LinkedHashSet<>();
+        String reason = "";
+        long until = 0;
+        while (in.next()) {
+            switch (in.number()) {
+                case KEY -> keys.add(in.key());
+                case REASON -> reason = new String(in.bytes(), UTF_8);
+                case UNTIL -> until = in.fixed();
+                default -> in.skip();
+            }
+        }
+        return new UnreadableKeys(keys, reason, until);
     }
 
     static void writeProgress(FieldWriter out, int number, RangeState state) {

@@ -95,7 +95,8 @@ class ChangedMemoryTest {
 
         view.table().arena().data(middle)[Arena.offset(middle) + Row.HEADER_BYTES] ^= 0x40;
 
-        assertThatThrownBy(() -> view.sources(_ -> wanted, Selection.EVERYTHING)).hasMessageContaining(NOTICED);
+        assertThatThrownBy(() -> view.sources(_ -> wanted, Selection.EVERYTHING))
+                .hasMessageContaining(NOTICED);
     }
 
     @Test
@@ -106,7 +107,8 @@ class ChangedMemoryTest {
 
         Row.stamp(view.table().arena().data(view.lastAddress()), Arena.offset(view.lastAddress()), 21);
 
-        assertThatThrownBy(() -> view.sources(_ -> Interval.ALL, Selection.stateAt(20))).hasMessageContaining(NOTICED);
+        assertThatThrownBy(() -> view.sources(_ -> Interval.ALL, Selection.stateAt(20)))
+                .hasMessageContaining(NOTICED);
     }
 
     private static void flipInEach(AtomicLongArray slots, long bit) {

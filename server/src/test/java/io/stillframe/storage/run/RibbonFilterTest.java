@@ -49,7 +49,11 @@ class RibbonFilterTest {
         filter[100] ^= 1;
 
         String reason = "keys that the filter denies";
-        KnownIssue.expectedToFail(reason, () -> assertThat(LongStream.of(hashes).filter(hash -> !RibbonFilter.mayHold(filter, 0, hash))).as(reason).isEmpty());
+        KnownIssue.expectedToFail(
+                reason,
+                () -> assertThat(LongStream.of(hashes).filter(hash -> !RibbonFilter.mayHold(filter, 0, hash)))
+                        .as(reason)
+                        .isEmpty());
     }
 
     private static byte[] filterOf(long[] hashes, int columns) {
