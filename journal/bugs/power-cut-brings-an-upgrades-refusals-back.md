@@ -1,10 +1,18 @@
 # A power cut brings an upgrade's refusals back
 
-**Open.** **Found by** `cluster` seed 40233 at 894506db, once the simulator accepted such refusals only until every node knew of the upgrade's end.
+**Found by** `cluster` seed 40233 at 894506db, once the simulator accepted such refusals only until every node knew of the upgrade's end.
 
-**How it showed.** All nodes lost power just after that moment. After the start, `run` and a transfer got `CROSSGROUP`. Nothing was written wrongly.
+**How it showed.** After a power cut and the end of an upgrade from 0.6.0, `run` and a transfer got `CROSSGROUP`. Nothing was written wrongly.
 
-**Cause,** not confirmed. A node had not yet saved that the upgrade was over, and answered by its disk before it had heard from the metadata leader.
-[Feeds had the same bug.](feed-is-refused-as-if-not-upgraded.md) No fix was tried.
+**Cause.** A power cut closes no connection. The client still had an idle one to a process of 0.6.0, and refused by that process's hello without sending anything.
+The first guess was a node that had not yet saved the upgrade's end. That was wrong for this seed, but directed tests showed it too, in two forms.
 
-**Test.** `SimulationTest.aPowerCutJustAfterAnUpgradeBringsNoRefusalBack` runs that seed, and is expected to fail. A change of timing can hide the bug from it.
+| Who went by old news | Fix | Test in `UpgradeGateTest` |
+|---|---|---|
+| The client | It asks for the time first, and refuses only if the connection outlasts that | `aClientRefusesNothingByTheHelloOfAProcessThatIsGone` |
+| A restarted node refused new kinds of write by its disk | It answers `UNAVAILABLE` until it has heard from the metadata leader, [as for feeds](feed-is-refused-as-if-not-upgraded.md) | `aCrashJustAfterAnUpgradeBringsNoRefusalBack` |
+| A metadata leader started its jobs by its own disk, and so in the way of 0.7.0, on rows of 0.7.1 | It takes the release from its rows first | `aMetadataLeaderThatHasForgottenTheUpgradeKnowsOfItBeforeItsJobsStart` |
+
+**A mixed cluster.** No message or entry changes. Earlier nodes and clients answer as before.
+
+**Cost.** Beside a node of 0.6.0, a refusal takes one more round trip. A node that starts during that upgrade while the metadata group is down gives `UNAVAILABLE` in its place.

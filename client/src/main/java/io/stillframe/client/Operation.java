@@ -67,7 +67,11 @@ abstract class Operation<T> implements RpcConnection.Listener {
     @Nullable
     NodeWindow queuedIn;
 
+    /** Whether it waits for the answer to a question of its own. */
+    boolean asking;
+
     private final Function<Response, T> toResult;
+    private @Nullable RpcConnection askedForTime;
     private @Nullable RpcConnection sentOn;
     private @Nullable NodeWindow sentThrough;
     private int sentTo;
@@ -98,7 +102,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     /** Whether the operation must stay put for now. Whatever holds it will wake it. */
     boolean isHeldBack() {
-        return false;
+        return asking;
     }
 
     /** Whether it waits behind its client's own transactions. If so, no attempt of it can land. */
@@ -224,6 +228,32 @@ abstract class Operation<T> implements RpcConnection.Listener {
         sentTo = window.node;
         window.onSent(this);
         onSent();
+    }
+
+    final void askForTime(RpcConnection connection, Duration pause) {
+        askedForTime = connection;
+        asking = true;
+        dispatcher.loop.schedule(
+                pause,
+                () -> dispatcher
+                        .submit(new RepeatableOperation<>(dispatcher, new Request.Time(key), 0, Function.identity()))
+                        .whenComplete((unused, unusedFailure) -> {
+                            asking = false;
+                            wake();
+                        }));
+    }
+
+    final boolean hasAskedForTime(RpcConnection connection) {
+        return connection == askedForTime;
+    }
+
+    /** The process that said hello may have been replaced unnoticed, so the connection must first outlast a request. */
+    final void refuseByHello(RpcConnection connection, Response.Failure refusal) {
+        if (hasAskedForTime(connection)) {
+            onRefused(refusal);
+        } else {
+            askForTime(connection, Duration.ZERO);
+        }
     }
 
     /** Stops waiting for the attempt in flight, if there is one. */

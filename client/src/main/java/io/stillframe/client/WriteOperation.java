@@ -86,8 +86,6 @@ final class WriteOperation<T> extends Operation<T> {
     private boolean goesAlone;
 
     private boolean retryingAlone;
-    private boolean asking;
-    private @Nullable RpcConnection askedForTime;
 
     /**
      * Nobody may change the write's arrays, even after its future has completed.
@@ -153,7 +151,7 @@ final class WriteOperation<T> extends Operation<T> {
     @Override
     boolean prepareFor(RpcConnection connection) {
         if (write.hasNewFields() && !connection.knowsDeadlines()) {
-            onRefused(Response.Failure.needsUpgrade(write));
+            refuseByHello(connection, Response.Failure.needsUpgrade(write));
             return false;
         }
         if (connection.openedBeforeUpgrade() && !dispatcher.knowsOfUpgrade && !isUnsettled() && write.needsUpgrade()) {
@@ -164,7 +162,7 @@ final class WriteOperation<T> extends Operation<T> {
         if (goesAlone && follows().length > 0) {
             return false;
         }
-        boolean asked = connection == askedForTime;
+        boolean asked = hasAskedForTime(connection);
         long doubtNanos = connection.clockDoubtNanos();
         if (issuedAt == NOT_ISSUED) {
             if (asked || doubtNanos <= lifeNanos() / MARGIN_ONE_IN) {
@@ -461,19 +459,6 @@ final class WriteOperation<T> extends Operation<T> {
                 later.onKeysFree();
             }
         }
-    }
-
-    private void askForTime(RpcConnection connection, Duration pause) {
-        askedForTime = connection;
-        asking = true;
-        dispatcher.loop.schedule(
-                pause,
-                () -> dispatcher
-                        .submit(new RepeatableOperation<>(dispatcher, new Request.Time(key), 0, Function.identity()))
-                        .whenComplete((unused, unusedFailure) -> {
-                            asking = false;
-                            wake();
-                        }));
     }
 
     /**

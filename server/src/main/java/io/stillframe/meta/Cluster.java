@@ -35,7 +35,8 @@ public interface Cluster {
 
     /**
      * Whether every node runs that {@link Release} or a later one, so that its new messages and log entries may be used.
-     * Once true it stays so, also through restarts. Nodes learn it at slightly different times. Any thread may ask.
+     * Once true it stays so, and through restarts once it is saved. Nodes learn it at different times, and the metadata
+     * leader knows what the rows that it found say. Any thread may ask.
      */
     boolean hasReached(int release);
 

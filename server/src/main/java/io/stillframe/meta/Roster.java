@@ -148,6 +148,11 @@ public final class Roster {
         update(new ClusterView(heard, List.of(), metaVoters, release));
     }
 
+    /** Takes in the release that the metadata's rows name. */
+    public void reach(int noted) {
+        update(new ClusterView(settings, List.of(), metaVoters, noted));
+    }
+
     public ClusterView view() {
         return new ClusterView(settings, List.copyOf(members.values()), metaVoters, release);
     }

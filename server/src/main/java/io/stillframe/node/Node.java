@@ -377,6 +377,11 @@ public final class Node implements Self, OwnNode {
     /** Takes events from the range loop, which may come before the services have started. */
     private final class RangeEvents implements RangeListener {
         @Override
+        public boolean awaitsUpgrade() {
+            return Node.this.awaitsUpgrade();
+        }
+
+        @Override
         public boolean hasSavedTimelines() {
             return !files.timelinesAtStart().timelines().isEmpty();
         }

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
@@ -29,11 +31,14 @@ import io.stillframe.rpc.Hello;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.release.Wiretap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is new in a release waits until every node runs it. */
 class UpgradeGateTest {
@@ -111,17 +116,8 @@ class UpgradeGateTest {
         found(Release.V0_6_0);
         cluster.awaitServing();
         TestNode old = cluster.nodes.getLast();
-        old.kill();
-        old.network = network -> new Wiretap(network, old.address, () -> false);
-        old.start();
-        cluster.awaitServing();
         Key key = Key.of("a");
-        cluster.set("placement.balance", "off");
-        cluster.eventually("the old node's lease", () -> {
-            cluster.call(new Admin.MoveLease(key, old.id()));
-            cluster.runFor(Duration.ofSeconds(2));
-            return cluster.ranges().getFirst().leader() == old.id();
-        });
+        leadAsVersion06(old, key);
         long written = cluster.put("a", "1");
         assertThatThrownBy(() -> cluster.result(cluster.client().scan(Span.ALL, written, 1, Direction.REVERSE)))
                 .hasMessageContaining("once every node runs");
@@ -135,22 +131,7 @@ class UpgradeGateTest {
 
     @Test
     void aNodeThatMissedTheEndOfTheUpgradeDoesNotTellAFeedToFinishIt() {
-        found(Release.V0_6_0);
-        cluster.awaitServing();
-        cluster.runFor(Duration.ofSeconds(5));
-        TestNode last = cluster.nodes.getLast();
-        last.kill();
-        last.release = Release.CURRENT;
-        last.start();
-        Cluster first = cluster.result(cluster.nodes.get(0).node.cluster());
-        Cluster second = cluster.result(cluster.nodes.get(1).node.cluster());
-        cluster.simulator.await(
-                "the gate",
-                Duration.ofMinutes(1),
-                () -> first.hasReached(Release.CURRENT) || second.hasReached(Release.CURRENT));
-        TestNode absent = cluster.nodes.get(first.hasReached(Release.CURRENT) ? 1 : 0);
-        absent.kill();
-        cluster.runFor(Duration.ofSeconds(10));
+        TestNode absent = upgradeBehindTheBackOfOne(Release.V0_6_0);
         List<TestNode> peers = cluster.nodes.stream().filter(TestNode::isUp).toList();
         assertThat(peers).hasSize(2).allMatch(this::isUpgraded);
 
@@ -163,6 +144,95 @@ class UpgradeGateTest {
 
         cluster.simulator.network().heal();
         cluster.eventually("the node to hear of the upgrade", () -> isUpgraded(absent));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClientRefusesNothingByTheHelloOfAProcessThatIsGone(boolean writes) {
+        found(Release.V0_6_0);
+        cluster.awaitServing();
+        TestNode old = cluster.nodes.getLast();
+        Key key = Key.of("a");
+        leadAsVersion06(old, key);
+        SimProcess user = cluster.simulator.newMachine("user").start();
+        AsyncClient client = new AsyncClient(user, user.newLoop("user"), ClientOptions.of(old.address));
+        cluster.result(client.put(key, "1".getBytes(UTF_8)));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        // As after a power cut, the client learns that its idle connection has ended only once it uses it.
+        cluster.simulator.network().block(old.machine, user.machine());
+        old.kill();
+        old.network = null;
+        old.release = Release.CURRENT;
+        old.start();
+        cluster.eventually("the upgrade's end", () -> cluster.nodes.stream().allMatch(this::isUpgraded));
+        moveLease(key, old);
+
+        CompletableFuture<?> answer = writes
+                ? client.put(key, "2".getBytes(UTF_8), Duration.ofHours(1))
+                : client.send(new Request.Time(key, true));
+        cluster.runFor(Duration.ofMillis(10));
+        cluster.simulator.network().heal();
+
+        cluster.result(answer);
+        assertThat(cluster.get("a")).isEqualTo(writes ? "2" : "1");
+    }
+
+    @Test
+    void aCrashJustAfterAnUpgradeBringsNoRefusalBack() {
+        found(Release.V0_6_0);
+        cluster.awaitServing();
+        cluster.put("a", "1");
+        upgradeAndForget();
+        for (TestNode node : cluster.nodes) {
+            cluster.nodes.forEach(other -> cluster.simulator.network().block(node.machine, other.machine));
+        }
+        cluster.simulator.network().breakConnections(1);
+        cluster.runFor(Duration.ofSeconds(2));
+
+        var write = cluster.client().put(Key.of("a"), "2".getBytes(UTF_8), Duration.ofHours(1));
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.simulator.network().heal();
+
+        cluster.result(write);
+        assertThat(cluster.get("a")).isEqualTo("2");
+    }
+
+    @Test
+    void aMetadataLeaderThatHasForgottenTheUpgradeKnowsOfItBeforeItsJobsStart() {
+        found(Release.V0_7_0);
+        cluster.awaitServing();
+        upgradeAndForget();
+        List<Boolean> known = new ArrayList<>();
+
+        for (TestNode node : cluster.nodes) {
+            node.node.cluster().thenAccept(seen -> seen.whenLeading(_ -> known.add(seen.hasReached(Release.V0_7_1))));
+        }
+        cluster.awaitServing();
+
+        assertThat(known).containsOnly(true);
+    }
+
+    /** Ends the upgrade, and restarts all nodes as if none had saved that. */
+    private void upgradeAndForget() {
+        cluster.runFor(Duration.ofSeconds(5));
+        List<byte[]> views =
+                cluster.nodes.stream().map(node -> node.disk.read(Item.PEERS)).toList();
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        List<CompletableFuture<Cluster>> all =
+                cluster.nodes.stream().map(node -> node.node.cluster()).toList();
+        cluster.simulator.await(
+                "the gate",
+                Duration.ofMinutes(1),
+                () -> all.stream().allMatch(seen -> seen.isDone() && seen.join().hasReached(Release.CURRENT)));
+        cluster.nodes.forEach(TestNode::kill);
+        for (int i = 0; i < views.size(); i++) {
+            cluster.nodes.get(i).disk.write(Item.PEERS, views.get(i));
+        }
+        cluster.nodes.forEach(TestNode::start);
     }
 
     @Test
@@ -336,6 +406,44 @@ class UpgradeGateTest {
             };
         });
         return process;
+    }
+
+    /** Returns a node that was killed just before it would have heard of the upgrade's end. */
+    private TestNode upgradeBehindTheBackOfOne(int from) {
+        found(from);
+        cluster.awaitServing();
+        cluster.runFor(Duration.ofSeconds(5));
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        Cluster first = cluster.result(cluster.nodes.get(0).node.cluster());
+        Cluster second = cluster.result(cluster.nodes.get(1).node.cluster());
+        cluster.simulator.await(
+                "the gate",
+                Duration.ofMinutes(1),
+                () -> first.hasReached(Release.CURRENT) || second.hasReached(Release.CURRENT));
+        TestNode absent = cluster.nodes.get(first.hasReached(Release.CURRENT) ? 1 : 0);
+        absent.kill();
+        cluster.runFor(Duration.ofSeconds(10));
+        return absent;
+    }
+
+    private void leadAsVersion06(TestNode old, Key key) {
+        old.kill();
+        old.network = network -> new Wiretap(network, old.address, () -> false);
+        old.start();
+        cluster.awaitServing();
+        cluster.set("placement.balance", "off");
+        moveLease(key, old);
+    }
+
+    private void moveLease(Key key, TestNode to) {
+        cluster.eventually("the node's lease", () -> {
+            cluster.call(new Admin.MoveLease(key, to.id()));
+            cluster.runFor(Duration.ofSeconds(2));
+            return cluster.ranges().getFirst().leader() == to.id();
+        });
     }
 
     private void found(int releaseOfTheThird) {

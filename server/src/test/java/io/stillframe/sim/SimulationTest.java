@@ -2,7 +2,6 @@ package io.stillframe.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,7 +28,7 @@ class SimulationTest {
 
     @Test
     void aPowerCutJustAfterAnUpgradeBringsNoRefusalBack() {
-        KnownIssue.expectedToFail("`run` works only once", () -> Scenario.CLUSTER.run(40233));
+        Scenario.CLUSTER.run(40233);
     }
 
     @Test

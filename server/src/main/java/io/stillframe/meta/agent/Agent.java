@@ -122,6 +122,8 @@ public final class Agent implements Cluster, AutoCloseable {
         }
         LOG.info("Leading the metadata group in term {}", lease.term());
         Leader started = new Leader(this, jobs, lease, catalog, config.founding(), ranges::now);
+        // Jobs and calls must not go on from an earlier leader's rows in the way of the release before.
+        roster.reach(started.release());
         LeaderCalls calls = new LeaderCalls(
                 this,
                 started,

@@ -113,6 +113,11 @@ public final class Leader {
         unsettled.note(seen);
     }
 
+    /** The release that every node is known to have. */
+    public int release() {
+        return upgrade.reached();
+    }
+
     /** Calls for the jobs queue up behind this. */
     public void startJobs(LongSupplier clock) {
         jobsLoop.execute(() -> jobs.start(clock));
