@@ -81,6 +81,37 @@ class BadLinksTest {
     }
 
     @Test
+    void aNodeWritesWhileItIsCutFromTheLeaseholderAlone() {
+        assertThatCode(() -> writeAfterLosingTheLeaseholderAnd(0)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aNodeWritesWhileItIsCutFromOverAThirdOfItsLivePeers() {
+        KnownIssue.expectedToFail(
+                "cannot reach " + holder.address(),
+                () -> assertThatCode(() -> writeAfterLosingTheLeaseholderAnd(1)).doesNotThrowAnyException());
+    }
+
+    /** All five nodes have a replica, so the follower has four peers. */
+    private void writeAfterLosingTheLeaseholderAnd(int otherPeers) {
+        cluster.set("replication.factor", "5");
+        cluster.until(
+                Admin.ListRanges::new,
+                list -> list.ranges().getFirst().replicas().size() == 5);
+        cluster.call(new Admin.MoveLease(TestCluster.key(0), holder.id()));
+        AsyncClient client = gatewayOf(follower);
+        TestNode coordinator = cluster.coordinator();
+        cut(follower, holder);
+        cluster.nodes.stream()
+                .filter(node -> !List.of(follower, holder, coordinator).contains(node))
+                .limit(otherPeers)
+                .forEach(peer -> cut(follower, peer));
+        pass(60);
+
+        cluster.await(() -> client.put(TestCluster.key(0), new byte[10]));
+    }
+
+    @Test
     void aRangeTakesWritesWhileItsLeaseholderLosesLargePackets() {
         simulator.network().limitFramesFrom(holder.process().machine(), 1500);
         cluster.write(List.of(TestCluster.key(0)), 10);
@@ -106,8 +137,7 @@ class BadLinksTest {
         SimProcess sender = follower.process();
         simulator.network().limitFrames(sender.machine(), holder.process().machine(), 1500);
         simulator.network().limitFrames(holder.process().machine(), sender.machine(), 1500);
-        // A node passes Redis commands on with such a client.
-        AsyncClient client = new AsyncClient(sender, sender.newLoop("client"), ClientOptions.of(follower.address()));
+        AsyncClient client = gatewayOf(follower);
         cluster.await(() -> client.put(TestCluster.key(0), new byte[10]));
         for (int round = 0; round < 12; round++) {
             cluster.write(List.of(TestCluster.key(0)), 3000);
@@ -136,6 +166,11 @@ class BadLinksTest {
         }
 
         assertThat(warnings).noneMatch(warning -> warning.contains("is down"));
+    }
+
+    /** A node passes Redis commands on with such a client. */
+    private static AsyncClient gatewayOf(TestNode node) {
+        return new AsyncClient(node.process(), node.process().newLoop("client"), ClientOptions.of(node.address()));
     }
 
     private Admin.RangeInfo range() {

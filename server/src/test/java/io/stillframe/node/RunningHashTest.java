@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.audit.DifferingReplicas.TrustReplica;
 import io.stillframe.audit.DifferingReplicas.TrustUncompared;
 import io.stillframe.audit.Mismatches;
@@ -79,6 +80,28 @@ class RunningHashTest {
         }
         nodes.get(3).start();
         requireRepairOf(2, "11");
+    }
+
+    /** Node 3 may die before the dispute ends, before node 2 is copied, or after that. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 50, 200, 500, 1000, 3000})
+    void wheneverTheThirdDiesAReplicaThatHasStoppedServingNeverServesItsWrongValue(int millisLater) {
+        start(3);
+        misapplyOn(2);
+        within(SOON, () -> !serves(2));
+        cluster.runFor(Duration.ofMillis(millisLater));
+        nodes.get(3).kill();
+
+        for (int i = 0; i < 200; i++) {
+            if (i == 40) {
+                nodes.get(2).cutPower();
+                nodes.get(2).start();
+            }
+            cluster.runFor(Duration.ofMillis(50));
+            assertThat(isSound(2, "71")).as("whether it serves the wrong value").isFalse();
+        }
+        nodes.get(3).start();
+        requireAllToServe("11");
     }
 
     @Test
@@ -363,14 +386,29 @@ class RunningHashTest {
     }
 
     @Test
-    void aLeaderThatHasLostItsLastComparedStateIsCopiedOnlyOnAnOperatorsWord() {
+    void twoNodesOfThreeTakeWritesThoughTheLeaderHasLostItsLastComparedState() {
+        restartNode1AloneAfterAWrite();
+        CompletableFuture<Long> write = cluster.client().put(KEY, bytes("12"));
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.call(new TrustUncompared(1)).ranges()).hasSize(1);
+        assertThat(cluster.put(KEY.toString(), "13")).isPositive();
+        String reason = "the write before the operator's word";
+        KnownIssue.expectedToFail(reason, () -> assertThat(write).as(reason).isCompleted());
+    }
+
+    private void restartNode1AloneAfterAWrite() {
         start(3);
         leaveNode1AloneWith(() -> write(new Step.Increment(KEY, 1)));
         nodes.get(1).disk.store().flush();
         nodes.get(1).kill();
         nodes.get(1).start();
-
         cluster.runFor(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void aLeaderThatHasLostItsLastComparedStateIsCopiedOnlyOnAnOperatorsWord() {
+        restartNode1AloneAfterAWrite();
 
         assertThat(valueOn(3)).isEmpty();
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("trust --uncompared --node 1"));

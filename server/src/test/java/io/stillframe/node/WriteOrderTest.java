@@ -318,6 +318,23 @@ class WriteOrderTest {
         three.runFor(Duration.ofSeconds(10));
         rebooted.cutPower();
         rebooted.start();
+
+        showThatWritesWaitForNode3(three, running);
+    }
+
+    @Test
+    void aPowerCutAfterWhichOneNodeOfThreeStaysOffNeedsNoOperator() {
+        TestCluster three = TestCluster.of(3);
+        three.put("k", "old");
+        List<TestNode> returning = List.of(three.withId(1), three.withId(2));
+        three.nodes.forEach(TestNode::cutPower);
+        returning.forEach(TestNode::start);
+
+        showThatWritesWaitForNode3(three, returning.getFirst());
+    }
+
+    private static void showThatWritesWaitForNode3(TestCluster three, TestNode running) {
+        three.runFor(Duration.ofSeconds(30));
         CompletableFuture<Long> write = three.newClient(running).put(WEST, new byte[0]);
         three.runFor(Duration.ofSeconds(30));
 
@@ -384,6 +401,62 @@ class WriteOrderTest {
 
         assertThat(clock(yonder).mayStampWrites()).isFalse();
         assertThat(cluster.put("west", "again")).isGreaterThan(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aMajorityNeedsNoOperatorOnceTheHoldoverHasEnded(int rebooted) {
+        cutOffYonder();
+        for (TestNode node :
+                Stream.of(4, 3, 2, 1).limit(rebooted).map(cluster::withId).toList()) {
+            node.kill();
+            node.disk.forgetClock();
+            node.start();
+        }
+        cluster.runFor(Timelines.HOLDOVER.plusMinutes(3));
+        CompletableFuture<Long> write = cluster.newClient(west).put(WEST, new byte[0]);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(clock(yonder).mayStampWrites()).isFalse();
+        mistakeYonderForLost();
+        assertThat(cluster.put("west", "again")).isPositive();
+        String reason = "the write before the operator's word";
+        KnownIssue.expectedToFail(reason, () -> assertThat(write).as(reason).isCompleted());
+    }
+
+    /** The nodes save the time every 15 s, so one of these power cuts comes long after that. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 10})
+    void aWriteDuringTheReplayOfASplitIsStampedAboveThoseOfTheNewHalf(int secondsLater) {
+        TestCluster three = TestCluster.of(3);
+        three.set("placement.balance", "off");
+        // Comparisons would log later times in the other ranges.
+        three.set("replication.check-rate", "16KiB");
+        three.call(new Admin.SplitRanges(List.of(WEST)));
+        three.runFor(Duration.ofSeconds(5 + secondsLater));
+        long parent = three.ranges().getFirst().id();
+        for (TestNode node : three.nodes) {
+            node.disk.store().flush();
+            node.stall("flush", Duration.ofHours(1));
+            node.disk.replayAllAtNextStart(range -> Duration.ofSeconds(range == parent ? 30 : 0));
+        }
+        three.call(new Admin.SplitRanges(List.of(Key.of("half"))));
+        long confirmed = 0;
+        for (int second = 0; second < 14; second++) {
+            three.runFor(Duration.ofSeconds(1));
+            confirmed = three.put("half", "order");
+        }
+
+        three.nodes.forEach(TestNode::cutPower);
+        for (TestNode node : three.nodes) {
+            node.machine.setWallError(Duration.ofMinutes(-1));
+            node.start();
+        }
+        three.runFor(Duration.ofSeconds(2));
+
+        // A new client has seen no timestamp.
+        long stamp = three.result(three.newClient(three.nodes.getFirst()).put(WEST, new byte[0]));
+        assertThat(stamp).isGreaterThan(confirmed);
     }
 
     /** As a timeline leaves it that was started at the same time as the present one, by other wall clocks. */
