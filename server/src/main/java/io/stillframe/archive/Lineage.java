@@ -79,22 +79,45 @@ public final class Lineage {
     }
 
     /**
-     * The chain, if it gives these spans the state that a restore gives them. Otherwise the restore's own chain, whose full
-     * may have been taken because the older backups were wrong.
+     * The chain, if it gives these spans the states that a restore gives them: at its end, and at the time of each full that it
+     * passes. Otherwise the restore's own chain, since a full may have been taken because the older backups were wrong.
      */
     public Chain checked(Chain chain, String clusterId, List<Span> spans) {
         Chain restored = archive.state(chain.asOf(), clusterId, false).chain();
         if (restored.ids().equals(chain.ids())) {
             return chain;
         }
+        boolean agrees = agree(() -> chain, () -> restored, restored, spans)
+                && fullsPassedBy(chain, clusterId)
+                        .allMatch(full -> agree(
+                                () -> archive.chain(chain.ids(), full.asOf()),
+                                () -> archive.chain(List.of(full.id()), full.asOf()),
+                                restored,
+                                spans));
+        return agrees ? chain : restored;
+    }
+
+    private Stream<BackupSummary> fullsPassedBy(Chain chain, String clusterId) {
+        long start = chain.backups().getFirst().asOf();
+        return opened(chooser.views().view(Scope.since(start)), Set.of()).backupsOf(clusterId).stream()
+                .filter(backup -> backup.startsChain() && start < backup.asOf() && backup.asOf() < chain.asOf());
+    }
+
+    /** Whether the older chain can be read, and differs nowhere from what can be read of the newer. */
+    private boolean agree(Supplier<Chain> older, Supplier<Chain> newer, Chain restored, List<Span> spans) {
         for (Span span : spans) {
-            Fingerprint older = unlessUnreadable(() -> archive.fingerprint(chain, span, Runnable::run), restored, span);
-            Fingerprint newer = older == null ? null : fingerprint(restored, span);
-            if (older == null || (newer != null && !newer.equals(older))) {
-                return restored;
+            Fingerprint ofOlder =
+                    unlessUnreadable(() -> archive.fingerprint(older.get(), span, Runnable::run), restored, span);
+            if (ofOlder == null) {
+                return false;
+            }
+            Fingerprint ofNewer =
+                    unlessUnreadable(() -> archive.fingerprint(newer.get(), span, Runnable::run), restored, span);
+            if (ofNewer != null && !ofNewer.equals(ofOlder)) {
+                return false;
             }
         }
-        return chain;
+        return true;
     }
 
     /** Whether some of the spans cannot be read from one of these incrementals that a restore does not need. */

@@ -328,6 +328,39 @@ class BackupsInRepairTest extends RepairFixture {
         assertThat(cluster.contents()).isEqualTo(before);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norFromOneThatDiffersOnlyAtTheTimeOfALaterFull(boolean anotherFullFollows) {
+        form(7);
+        cluster.completed(cluster.startFull());
+        cluster.write(List.of(key(0)), 33);
+        long omitted = cluster.await(() -> cluster.client.get(key(0))).timestamp();
+        long between = cluster.await(cluster.client::now);
+        cluster.write(List.of(key(0)), 44);
+        cluster.completed(cluster.startIncremental());
+        assertThat(Omissions.tryPlant(archive, archive.list().getFirst().clusterId(), omitted))
+                .isTrue();
+        long newestFull = between;
+        for (long asOf :
+                anotherFullFollows ? List.of(between, archive.chain(null).asOf()) : List.of(between)) {
+            cluster.completed(
+                    cluster.call(new JobCalls.CreateBackup(cluster.newRequestId(), URI, null, false, asOf, false)));
+            newestFull = asOf;
+        }
+        destroy(5, 6, 7);
+
+        long historyFrom = spanOfFirstKey(repair(new RepairRanges(lost, URI, null, false, false, true, false)))
+                .historyFrom();
+
+        long first = Math.max(between, historyFrom);
+        assertThat(cluster.await(() -> cluster.client.scan(Span.ALL, first, 1))
+                        .rows()
+                        .getFirst()
+                        .value())
+                .hasSize(first == between ? 33 : 44);
+        assertThat(historyFrom).isEqualTo(newestFull);
+    }
+
     @Test
     void aRepairTakesNoHistoryThroughLostWrites() {
         form(7);
