@@ -1,6 +1,7 @@
 package io.stillframe.backup;
 
 import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +10,9 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +63,34 @@ class RestoredRangesTest extends ClusterFixture {
         target.completed(standby);
 
         assertThat(startsOf(target)).isEqualTo(startsOf(cluster));
+    }
+
+    @Test
+    void pinsComeBackAlthoughRangesAreOutOfReachAsTheRestoreEnds() {
+        TestCluster large = anotherCluster("c", 7);
+        List<Integer> voters = large.status().metaVoters();
+        List<TestNode> others =
+                large.nodes.stream().filter(node -> !voters.contains(node.id())).toList();
+        AtomicBoolean pinning = new AtomicBoolean();
+        JobInfo restore = large.untilWaitingFor(large.startStandby(), "next backup");
+        cluster.nodes.forEach(TestNode::cutPower);
+        simulator
+                .network()
+                .watchFrames((_, frame) ->
+                        pinning.compareAndSet(false, new String(frame, ISO_8859_1).contains("\"pinned\":true")));
+        large.call(new JobCalls.PromoteJob(restore.job(), true));
+        simulator.await("the first pin", Duration.ofMinutes(1), pinning::get);
+        others.forEach(node -> node.process().pause(Duration.ofSeconds(60).toNanos()));
+        pass(50);
+        large.completed(restore);
+        pass(60);
+
+        assertThat(rangesOf(large).stream().filter(Admin.RangeInfo::pinned).count())
+                .isEqualTo(KEYS / 10 - 1);
+
+        large.call(new Admin.MergeRanges(TestCluster.key(10)));
+        pass(60);
+        assertThat(startsOf(large)).doesNotContain(TestCluster.key(10));
     }
 
     @Test

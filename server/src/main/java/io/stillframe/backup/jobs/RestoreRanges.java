@@ -9,10 +9,13 @@ import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,11 @@ public final class RestoreRanges {
 
     /** A small cluster that restores a large one's backup does not want all of its ranges. */
     private static final int PER_NODE_MAX = 500;
+
+    /** Begins the key of a row that has outlasted its job. Earlier releases read no such row. */
+    private static final String OWED = "owed.";
+
+    private static final Duration OWED_PERIOD = Duration.ofSeconds(1);
 
     /**
      * What the backups say of the job's span.
@@ -70,10 +78,13 @@ public final class RestoreRanges {
 
     private final MetaLeader leader;
     private final MetaTable<Pending> pending;
+    private final Set<Long> jobsWithPins = new HashSet<>();
+    private boolean pinning;
 
     RestoreRanges(MetaLeader leader) {
         this.leader = leader;
         this.pending = leader.table("restore-ranges.1", Pending.class);
+        leader.repeat(OWED_PERIOD, this::makeOwedPins);
     }
 
     /** What a full backup saves. */
@@ -105,14 +116,40 @@ public final class RestoreRanges {
         }
         run.waitFor("the keys, which are open, to be split into their source's ranges");
         RangeStarts all = RangeStarts.unpack(row.packedStarts());
-        return split(all, true).thenCompose(_ -> split(all, false)).exceptionally(failure -> {
-            LOG.warn("Job {} leaves fewer ranges than its source had: {}", restore.id(), Futures.messageOf(failure));
-            return null;
-        });
+        return split(all, true)
+                .thenRun(() -> jobsWithPins.add(restore.id()))
+                .thenCompose(_ -> split(all, false))
+                .exceptionally(failure -> {
+                    LOG.warn(
+                            "Job {} leaves fewer ranges than its source had: {}",
+                            restore.id(),
+                            Futures.messageOf(failure));
+                    return null;
+                });
     }
 
+    /** Placement makes up for other missing splits by itself, but knows nothing of pins. */
     void forget(Job restore, Changes changes) {
-        changes.delete(pending, Term.rowKey(restore.id()));
+        String key = Term.rowKey(restore.id());
+        Pending row = pending.get(key);
+        if (!jobsWithPins.remove(restore.id()) && row != null && restore.succeeds()) {
+            changes.put(pending, OWED + key, row);
+        }
+        changes.delete(pending, key);
+    }
+
+    private void makeOwedPins() {
+        Map.Entry<String, Pending> owed = pending.rows(OWED).firstEntry();
+        if (owed == null || pinning) {
+            return;
+        }
+        pinning = true;
+        split(RangeStarts.unpack(owed.getValue().packedStarts()), true).whenComplete((_, failure) -> {
+            pinning = false;
+            if (failure == null) {
+                leader.changes().delete(pending, owed.getKey()).commit();
+            }
+        });
     }
 
     private CompletableFuture<Void> split(RangeStarts ranges, boolean pinned) {
