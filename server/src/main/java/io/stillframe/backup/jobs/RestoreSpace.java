@@ -13,6 +13,10 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The room that the disks have for a restore. A restore that outgrows it would fill them to their reserve, where
@@ -22,8 +26,9 @@ import java.util.List;
  * be as small in a store as in the collection, and overwritten versions are left out.
  *
  * @param replaced the voters of each range whose keys it replaces. There is none if it makes ranges of its own, where there is room
+ * @param groups the voters of every range, since a disk that it fills is full for other keys too
  */
-record RestoreSpace(List<NodeStatus> nodes, int replicas, List<List<Integer>> replaced) {
+record RestoreSpace(List<NodeStatus> nodes, int replicas, List<List<Integer>> replaced, List<List<Integer>> groups) {
     private static final long MIB = 1 << 20;
     private static final long SLICE_BYTES = 64 * MIB;
     private static final int SAMPLES_MAX = 8;
@@ -33,15 +38,18 @@ record RestoreSpace(List<NodeStatus> nodes, int replicas, List<List<Integer>> re
                 .filter(node -> node.state() == NodeStatus.State.ACTIVE)
                 .toList();
         int replicas = Math.min(nodes.size(), leader.settings().get(Setting.REPLICATION_FACTOR));
-        return new RestoreSpace(nodes, replicas, List.of());
+        List<List<Integer>> groups =
+                votersOf(leader.routes(Span.ALL)).distinct().toList();
+        return new RestoreSpace(nodes, replicas, List.of(), groups);
     }
 
     /** A range takes writes while a minority of its disks are full or down, so a change to live keys need not wait for those. */
     RestoreSpace replacing(List<Route> ranges) {
-        return new RestoreSpace(
-                nodes,
-                replicas,
-                ranges.stream().map(route -> route.range().voters()).toList());
+        return new RestoreSpace(nodes, replicas, votersOf(ranges).toList(), groups);
+    }
+
+    private static Stream<List<Integer>> votersOf(List<Route> ranges) {
+        return ranges.stream().map(route -> route.range().voters());
     }
 
     /** Runs on a worker. It reads data only if the manifests and catalogs leave a doubt. */
@@ -80,10 +88,16 @@ record RestoreSpace(List<NodeStatus> nodes, int replicas, List<List<Integer>> re
         if (replaced.isEmpty()) {
             return roomFor(bytes) >= bytes * replicas;
         }
-        List<NodeStatus> lacking = nodes.stream()
-                .filter(node -> node.live() ? roomOn(node) < partOf(node, bytes) : node.replicas() > 0)
-                .toList();
-        return lacking.stream().noneMatch(NodeStatus::live) || 2 * lacking.size() < replicas;
+        Set<Integer> filled = idsOf(node -> node.live() && roomOn(node) < partOf(node, bytes));
+        Set<Integer> lacking = idsOf(node -> !node.live() || filled.contains(node.id()));
+        return groups.stream()
+                .filter(voters -> voters.stream().anyMatch(filled::contains))
+                .allMatch(
+                        voters -> 2 * voters.stream().filter(lacking::contains).count() < voters.size());
+    }
+
+    private Set<Integer> idsOf(Predicate<NodeStatus> test) {
+        return nodes.stream().filter(test).map(NodeStatus::id).collect(Collectors.toSet());
     }
 
     private long roomFor(long bytes) {
