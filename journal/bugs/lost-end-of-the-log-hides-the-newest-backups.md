@@ -8,4 +8,15 @@
 
 **Test.** `CollectionRepairTest`, which also damages each of the two unlisted manifests and expects a refusal.
 
-**Left.** If the manifests vanish with their entries, the data looks like that of a failed job. `backup verify` names it.
+**Second fix.** If the manifests vanish with their entries, as when a share goes back to a snapshot, the collection shows nothing. But a cluster that wrote or restored
+those backups remembers their time. It now refuses a restore of the newest state, and asks for `--as-of`. `backup delete` does not tell the cluster, so the refusal
+also needs the log to show that no later backup was listed since the newest that is left. Going by the data that is left would miss the snapshot. A standby
+refused its promotion already. A leader of 0.7.0 restores as before. `LostNewestTest` has these cases.
+
+**Cost of that.** A needless refusal if the newest backup was deleted, and then one of an earlier moment was taken.
+
+**Open** for other readers, such as a new cluster after a disaster: the files are those of a sound collection at an earlier time, so no fix is possible.
+`LostNewestTest.aNewClusterDoesNotTakeTheEarlierStateForTheNewest` is expected to fail. Nor is anything refused under another URI, once the job's row has expired,
+or if the log no longer has the newest backup's own entry, as after `backup reindex`. `backup verify` names any data that is left.
+
+**Left to do.** Rounds of continuous backup are no jobs, so their loss goes unseen (`alsoIfTheyWereRounds`). The schedule's `Reach` has their time, and could be a `Sighting` too.

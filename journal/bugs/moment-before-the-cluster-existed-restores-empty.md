@@ -13,7 +13,7 @@ design](../breaks-in-history.md).
 
 **In a mixed cluster** a leader of 0.7.0 plans as before. The founding is unknown if an earlier release formed the cluster, or its first leader died
 within seconds. A later leader then notes a time by which it existed. A full that reaches further back lacks `sound_past`, so its empty
-moments are refused. That field now vouches only for the time from its own full on. Existing backups keep their claim.
+moments are refused. That field now vouches only for the time from its own full on. For existing backups see [the second fix](backup-of-0.7.0-restores-the-time-before-its-cluster.md).
 
 **Test.** `BreaksInHistoryTest`.
 

@@ -14,5 +14,6 @@ three small entries for each range pass a disk's floor, as empty ones do. In a m
 
 **Left.** A range whose majority has turned a logged row away commits nothing after it, like any range that full disks hold up. Letting rows past the floor
 spends the room that flushing and collecting need, and [nodes that did so](../full-disks.md) could not start again.
+That stall is only reasoned. `UndoingTest.alsoIfTheFollowersFillWhileItWrites` was written to show it, and the cancel ended.
 
 **Test.** `RestoreResourcesTest.aReplacementThatCannotFitIsRefusedButAPartThatFitsIsNot`, and `UndoingTest`.

@@ -16,5 +16,7 @@ A first fix gave each collection three quarters, so two that hung still took it 
 
 **Open.** Each further collection that hangs keeps its small lane. By calculation a heap of 1 GiB goes on beside two hung collections, and one of 16 GiB beside all 31,
 or a third as many with long chains. A lane's rows are on its thread's stack, so they cannot be taken away as [an upload's](hung-backup-of-large-values-holds-up-a-healthy-one.md) are.
+Smaller lanes would only raise the number. One row may have 4 MiB, so 31 hung lanes can hold twice the 61 MiB that restores have of such a heap. Admitting
+a lane beyond the budget would trade one job's wait for the node's heap.
 
 **Tests.** `HungMemoryTest`. Its `alsoIfTheyReadThree` is expected to fail.

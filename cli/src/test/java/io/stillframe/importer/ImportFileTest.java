@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.RowFormat;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.mvcc.VersionView;
@@ -140,6 +142,17 @@ class ImportFileTest implements ImportFile.Listener {
         assertThatThrownBy(() -> read("key,value\na,4775954\nb,477")).hasMessageStartingWith("line 3: the pipe ends");
         assertThat(read("key,value\na,1\n")).containsExactly(row("a", "1"));
         assertThat(read(A)).containsExactly(row("a", "1"));
+    }
+
+    @Test
+    void soIsOneWhoseWriterDiesBetweenTwoRows() {
+        isPipe = true;
+        String whole = "key,value\na,1\nb,2\n";
+
+        Throwable refusal = catchThrowable(() -> read(whole.substring(0, whole.indexOf("b,2"))));
+
+        KnownIssue.expectedToFail(
+                "a refusal", () -> assertThat(refusal).as("a refusal").isNotNull());
     }
 
     @Test

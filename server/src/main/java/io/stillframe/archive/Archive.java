@@ -195,7 +195,7 @@ public final class Archive implements AutoCloseable {
     /** The same, less those that {@link #verify} has found damaged. */
     public Contents verifiedContents() {
         manifests.forget();
-        return notes().contents();
+        return withConfirmedPast(notes().contents(), 0);
     }
 
     /** The ids of the complete backups that are later than all in the log. */
@@ -257,6 +257,17 @@ public final class Archive implements AutoCloseable {
         return state(notes.avoidLostWrites(notes.avoid(shortest, among), among), acceptsIncomplete);
     }
 
+    /** Refuses the newest state if a later time is known to have been saved here, unless its backups may have been deleted. */
+    public void requireNoneLost(Chain newest, long savedThrough) {
+        if (newest.asOf() < savedThrough
+                && inventory.log().hasStayedNewest(newest.route().backups().getLast())) {
+            throw ArchiveException.refused("the collection has lost its newest backups, which reached "
+                    + RestorableTimes.describe(savedThrough)
+                    + ". Check that the right share is mounted, or replace them"
+                    + " from a copy. To restore the newest state that is left, add --as-of " + newest.asOf());
+        }
+    }
+
     /** One that a new backup may be built on. */
     State listedState(@Nullable Long asOf, @Nullable String clusterId) {
         manifests.forget();
@@ -278,7 +289,8 @@ public final class Archive implements AutoCloseable {
 
     private State state(Chooser.Chosen chosen, boolean acceptsIncomplete) {
         Chain chain = chosen.chain();
-        RestorableTimes timeline = new RestorableTimes(chosen.contents().backups());
+        RestorableTimes timeline = new RestorableTimes(
+                withConfirmedPast(chosen.contents(), chain.asOf()).backups());
         IncompleteBackups incomplete = new IncompleteBackups(timeline);
         if (!acceptsIncomplete) {
             incomplete.requireNoneIn(chain);
@@ -287,6 +299,16 @@ public final class Archive implements AutoCloseable {
             throw ProvenPast.refusalOfEmpty(chain.route());
         }
         return new State(chain, incomplete.firstIn(chain).isPresent());
+    }
+
+    private Contents withConfirmedPast(Contents listed, long earliest) {
+        return ProvenPast.confirmed(listed, earliest, full -> {
+            try {
+                return Configuration.mayPrecedeFounding(manifests.get(full.id()), keys);
+            } catch (ArchiveException unreadable) {
+                return true;
+            }
+        });
     }
 
     /** Opens a chain that was chosen earlier, whatever has been added to the collection since. */

@@ -3,15 +3,19 @@ package io.stillframe.archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.protocol.Timestamps;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
  * From when a cluster's backups surely hold its state. Releases before 0.6.0 saved the time before {@code init --restore}
  * just as if the cluster had been empty, so an earlier moment is <i>unproven</i>: only its keys, if it has any, show that it
- * came after the recovery.
+ * came after the recovery. Releases before 0.7.1 did the same with the time before a cluster was formed.
  */
 final class ProvenPast {
     private ProvenPast() {}
@@ -42,6 +46,27 @@ final class ProvenPast {
                         .filter(hasSoundPast)
                         .mapToLong(BackupSummary::firstRestorable)
                         .reduce(start, Math::min);
+    }
+
+    /**
+     * The contents without the claims to a sound past that did not consider the founding. Only a manifest tells those from the
+     * others, so it asks about no full but those on which the proof of some moment from {@code earliest} on may rest.
+     */
+    static Contents confirmed(Contents listed, long earliest, Predicate<BackupSummary> mayPrecedeFounding) {
+        RestorableTimes timeline = new RestorableTimes(listed.backups());
+        Map<String, Long> provenWithoutClaims = new HashMap<>();
+        List<BackupSummary> backups = new ArrayList<>();
+        for (BackupSummary backup : listed.backups()) {
+            long proven = provenWithoutClaims.computeIfAbsent(
+                    backup.clusterId(), id -> start(timeline.backupsOf(id), earliest, _ -> false));
+            boolean unfounded = backup.soundPast()
+                    && Math.max(earliest, backup.firstRestorable()) < proven
+                    && !MergeId.isMerged(backup.id())
+                    && mayPrecedeFounding.test(backup);
+            backups.add(unfounded ? backup.withoutSoundPast() : backup);
+        }
+        return new Contents(
+                List.copyOf(backups), listed.damaged(), listed.unreadable(), listed.damagedLog(), listed.neverWas());
     }
 
     static ArchiveException refusalOfEmpty(Route unproven) {

@@ -4,12 +4,15 @@ import static io.stillframe.archive.History.CLUSTER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.util.List;
@@ -22,6 +25,8 @@ class EarlierReleasesTest {
     private static final @Nullable Configuration OF_0_3 = null;
     private static final Configuration OF_0_4 = Configuration.NONE;
     private static final Configuration OF_0_5 = OF_0_4.withRanges(RangeStarts.NONE);
+    private static final Configuration OF_0_7_0 = Json.MAPPER.convertValue(
+            Json.MAPPER.<ObjectNode>valueToTree(OF_0_5).put("sound_past", true), Configuration.class);
 
     private final MemoryDestination destination = new MemoryDestination();
     private final Archive archive = new Archive(destination, null);
@@ -111,6 +116,23 @@ class EarlierReleasesTest {
         assertThat(archive.contents().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
         assertWholeAt(15);
         assertThatThrownBy(() -> archive.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
+    }
+
+    @Test
+    void aFullOf070DoesNotProveThatItsClusterHadBeenFormed() {
+        History.backUpExactly(
+                archive,
+                spec(20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_7_0),
+                List.of(new Version(Key.of("first"), 15 * SECOND, new byte[1])));
+        assertThat(archive.list()).allMatch(BackupSummary::soundPast);
+
+        assertThatThrownBy(() -> archive.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
+        assertWholeAt(15);
+        assertThat(archive.verifiedContents().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
+
+        add(archive, 30, Kind.FULL, 0, 12, OF_0_5.withSoundPast(true));
+        assertWholeAt(14);
+        assertThat(archive.verifiedContents().unproven()).containsExactly(period(10 * SECOND, 12 * SECOND - 1));
     }
 
     private void assertWholeAt(int second) {

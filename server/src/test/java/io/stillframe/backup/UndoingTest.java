@@ -19,11 +19,13 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
+import io.stillframe.sim.SimMachine;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,43 @@ class UndoingTest extends ClusterFixture {
         JobState state = cancelRollbackOn(new DiskUse(SimDisk.FULL.totalBytes(), 1 << 20));
 
         assertThat(state).isEqualTo(JobState.CANCELLED);
+        assertThat(cluster.contents()).hasSize(200).allMatch(row -> row.value().length < 400);
+    }
+
+    @Test
+    void alsoIfTheFollowersFillWhileItWrites() {
+        cluster.load(200, 40_000);
+        cluster.completed(cluster.startFull());
+        cluster.load(200, 1);
+        cluster.set("restore.rate", "400KiB");
+        JobInfo job = cluster.until(cluster.startReplace(NEWEST, "key/"), shown -> shown.doneBytes() > 0);
+        int leader = cluster.call(new Admin.ListRanges(TestCluster.key(0)))
+                .ranges()
+                .getFirst()
+                .leader();
+        // So that a row is on its way as the disks fill.
+        SimMachine ofLeader = cluster.nodes.stream()
+                .filter(node -> node.id() == leader)
+                .findFirst()
+                .orElseThrow()
+                .process()
+                .machine();
+        Consumer<Duration> delayRows = delay -> cluster.nodes.forEach(node ->
+                simulator.network().setExtraDelay(ofLeader, node.process().machine(), delay.toNanos()));
+        delayRows.accept(Duration.ofMillis(600));
+        cluster.nodes.stream()
+                .filter(node -> node.id() != leader)
+                .forEach(node -> node.disk.use = new DiskUse(SimDisk.FULL.totalBytes(), 1 << 20));
+        pass(5);
+        delayRows.accept(Duration.ZERO);
+
+        cluster.call(new JobCalls.CancelJob(job.job()));
+        pass(90);
+
+        JobState state = cluster.show(job).state();
+        assertThat(state).as("the job on full disks").isEqualTo(JobState.CANCELLED);
+        cluster.nodes.forEach(node -> node.disk.use = SimDisk.ROOMY);
+        assertThat(cluster.ended(job).state()).isEqualTo(JobState.CANCELLED);
         assertThat(cluster.contents()).hasSize(200).allMatch(row -> row.value().length < 400);
     }
 

@@ -56,6 +56,10 @@ public record BackupSummary(
                 soundPast && (ofManifest.soundPast || !keysTell)));
     }
 
+    public BackupSummary withoutSoundPast() {
+        return of(this, hasConfiguration, mayLackKeys, false);
+    }
+
     private static BackupSummary of(Backup backup, boolean hasConfiguration, boolean mayLackKeys, boolean soundPast) {
         return new BackupSummary(
                 backup.id(),

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param schedules each as its cluster stores it
  * @param ranges {@linkplain RangeStarts#pack packed}; only a full backup has them, and none before version 0.5.0
  * @param soundPast in a full, that its cluster had been formed and recovered by its first moment, so one without keys was empty
+ * @param formed that {@code soundPast} was checked against the founding. Releases 0.6.0 and 0.7.0 thought only of recoveries
  * @param unsettled when its timestamps may not have shown the time of day
  * @param lost the periods in which repairs may have lost writes. No incremental takes those out of a state that has them
  */
@@ -31,6 +32,7 @@ public record Configuration(
         List<JsonNode> schedules,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Key ranges,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean soundPast,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean formed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UnsettledPeriod> unsettled,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Window> lost) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
@@ -46,19 +48,19 @@ public record Configuration(
 
     public Configuration(
             SortedMap<String, String> settings, List<JsonNode> schedules, List<UnsettledPeriod> unsettled) {
-        this(settings, schedules, null, false, unsettled, List.of());
+        this(settings, schedules, null, false, false, unsettled, List.of());
     }
 
     public Configuration withRanges(RangeStarts starts) {
-        return new Configuration(settings, schedules, starts.pack(), soundPast, unsettled, lost);
+        return new Configuration(settings, schedules, starts.pack(), soundPast, formed, unsettled, lost);
     }
 
     public Configuration withSoundPast(boolean sound) {
-        return new Configuration(settings, schedules, ranges, sound, unsettled, lost);
+        return new Configuration(settings, schedules, ranges, sound, sound, unsettled, lost);
     }
 
     public Configuration withLost(List<Window> windows) {
-        return new Configuration(settings, schedules, ranges, soundPast, unsettled, windows);
+        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, windows);
     }
 
     /** Also without all else that is only about one full. */
@@ -90,9 +92,19 @@ public record Configuration(
 
     /** False if the keys cannot tell. Given none, only a plain full can. */
     public static boolean hasSoundPast(Manifest full, @Nullable Keyring keys) {
-        EncryptionKey key = keys == null ? null : keys.find(full.keyId());
-        Configuration saved = full.encrypted() && key == null ? null : in(full, key);
+        Configuration saved = ifOpened(full, keys);
         return saved != null && saved.soundPast;
+    }
+
+    /** Whether the full may reach back before its cluster was formed. False if the keys cannot tell. */
+    public static boolean mayPrecedeFounding(Manifest full, Keyring keys) {
+        Configuration saved = ifOpened(full, keys);
+        return saved != null && !saved.formed;
+    }
+
+    private static @Nullable Configuration ifOpened(Manifest full, @Nullable Keyring keys) {
+        EncryptionKey key = keys == null ? null : keys.find(full.keyId());
+        return full.encrypted() && key == null ? null : in(full, key);
     }
 
     /** Null for a backup that has none, such as one of version 0.3.0. */

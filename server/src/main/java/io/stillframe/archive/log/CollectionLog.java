@@ -100,6 +100,24 @@ public final class CollectionLog implements Keyring.EarlierKeys {
         return checkpoints.backupsAfter(entry, asOf, count);
     }
 
+    /** Whether no later backup has been listed since this one was, so none was deleted. False if the entries left do not tell. */
+    public boolean hasStayedNewest(BackupSummary backup) {
+        try {
+            for (Entry entry = entry(newestNumber()); entry != null; entry = entry(entry.number() - 1)) {
+                if (entry.number() == entry.indexedAt()
+                        || !backupsAfter(entry, backup.asOf(), 1).isEmpty()) {
+                    return false;
+                }
+                if (entry.publishes(backup.id())) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (DamagedLog trimmedOrDamaged) {
+            return false;
+        }
+    }
+
     /** Offers the entry that follows the newest. Only a new reading tells whether it counts. */
     public void append(Entry newest, Entry next) {
         boolean due = next.added().size() + next.removed().size() > RECENT_MAX;

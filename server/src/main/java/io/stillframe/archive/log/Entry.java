@@ -152,6 +152,10 @@ public record Entry(
                 ids);
     }
 
+    boolean publishes(String id) {
+        return change.equals("publish " + id);
+    }
+
     boolean isDeletion() {
         return change.equals("delete");
     }

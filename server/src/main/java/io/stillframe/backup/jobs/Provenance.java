@@ -15,6 +15,7 @@ import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -84,7 +85,18 @@ final class Provenance {
     }
 
     RestoringCluster restoringCluster() {
-        return new RestoringCluster(term.cluster().clusterId(), table.get(KEY), formerClusters());
+        return new RestoringCluster(term.cluster().clusterId(), table.get(KEY), formerClusters(), sightings());
+    }
+
+    private List<Sighting> sightings() {
+        List<Sighting> sightings = new ArrayList<>();
+        for (Job job : store.all()) {
+            String source = job.kind().isBackup() ? term.cluster().clusterId() : job.sourceCluster();
+            if (job.succeeds() && source != null && job.plan() instanceof Plan.Settled plan) {
+                sightings.add(new Sighting(job.order().collection().uri(), source, plan.asOf()));
+            }
+        }
+        return sightings;
     }
 
     /** Earlier releases left only the origin and their jobs' rows. */

@@ -28,6 +28,9 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
                 order.collection().cluster(),
                 order.acceptsIncomplete());
         cluster.requireMeant(state.chain(), order, archive);
+        if (order.asOf() == JobCalls.NEWEST) {
+            archive.requireNoneLost(state.chain(), cluster.savedThrough(state.chain(), order.collection()));
+        }
         return state;
     }
 

@@ -2,9 +2,11 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
+import io.stillframe.backup.work.Location;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin its last complete restore of all keys, if any
  * @param formerClusters those that it has taken keys over from
+ * @param sightings what it has written to collections, or restored from them
  */
-record RestoringCluster(String id, Provenance.@Nullable Row origin, Set<String> formerClusters) {
+record RestoringCluster(
+        String id, Provenance.@Nullable Row origin, Set<String> formerClusters, List<Sighting> sightings) {
+
+    /** The latest time of the chain's cluster that it has seen at the location, or 0. A copy elsewhere may well be older. */
+    long savedThrough(Chain chain, Location location) {
+        String source = chain.backups().getFirst().clusterId();
+        return sightings.stream()
+                .filter(seen ->
+                        seen.uri().equals(location.uri()) && seen.cluster().equals(source))
+                .mapToLong(Sighting::asOf)
+                .max()
+                .orElse(0);
+    }
     /** Refuses another cluster's state where this one's may be meant, unless the operator has named that cluster. */
     void requireMeant(Chain chain, Order order, Archive archive) {
         String source = chain.backups().getFirst().clusterId();
