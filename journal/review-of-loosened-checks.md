@@ -12,3 +12,16 @@ Each of these checks was changed after it had failed. Somebody who wrote none of
 | `UsersTest`: a revocation after the cluster has grown | It passed if the revocation failed for any reason. Now the user may be served only if the failure warns of just that |
 
 Neither `faults.feeds` nor an upgrade from 0.6.0 was run on real processes as part of this review.
+
+## A second review
+
+Another reader, who also wrote none of them, agreed with the first four verdicts, but for one gap. These were left:
+
+| Check | Verdict |
+|---|---|
+| The refused import | Its end was timed after a listing too, so an outage that began after the refusal excused it. It now ends with the command. `faults/tests` has doctored records |
+| Seed 11 of `collection` was left out | It runs again, and [its bug](bugs/deleted-round-leaves-a-gap.md) has a directed test |
+| A simulated operator vouched for last replicas | It is gone. The one that is left only ends disputes after planted misreads. The wait that remains is now a known issue in `RunningHashTest` |
+| `RunningHashTest` waited for a replica's mark | Restored: the replica must stop serving before it is marked |
+| `RunningHashTest` forces two set-ups' order | Right, since a replica that has been copied may serve. But the other orders had lost their test. A new one kills the third node at seven moments, and the wrong value must never be served |
+| Four tests of the holdover give `node lost` | They assert what they did, and [cannot do without the word](bugs/reboot-beside-absent-nodes-slows-writes.md). That writes go on without it was no longer asked anywhere. It is now a known issue in `WriteOrderTest` |

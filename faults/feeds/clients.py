@@ -1,6 +1,7 @@
 """Each public method is one turn of a client, which records what it was answered."""
 
 import base64
+import concurrent.futures
 import contextlib
 import functools
 import itertools
@@ -83,12 +84,16 @@ class Clients:
         start = time.monotonic()  # An outage that the listing has waited out excuses nothing.
         command = [self._cli.program, "import", file, *self._cli.cluster_options()]
         note_end = functools.partial(self._record.add, "import", prefix=prefix, how=how, rows=rows, start=start)
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+        with (concurrent.futures.ThreadPoolExecutor(1) as waiter,
+              subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process):
+            # Nor does one that begins after the command has failed, while a listing is under way.
+            ending = waiter.submit(lambda: (process.stderr.read(), time.monotonic()))
             while not (new := self._import_jobs() - earlier):
                 if process.poll():
-                    if "no node serves" not in (error := process.communicate()[1]):
+                    error, end = ending.result()
+                    if "no node serves" not in error:
                         raise Failed(f"the import of {prefix} started no job: {error}")
-                    return note_end(state="refused", end=time.monotonic())
+                    return note_end(state="refused", end=end)
             [job] = new
             if how != "plain":
                 time.sleep(random.uniform(0, 3))
