@@ -1,6 +1,6 @@
 # Do `long-outage` and `remove` catch the bugs that they are for?
 
-Not yet. Each was run against 0.7.0, which has [a replay bug](bugs/split-merge-and-kill-deletes-two-ranges.md) and
+`long-outage` does. `remove` does only once the bug's window is widened. At first both missed. Each was run against 0.7.0, which has [a replay bug](bugs/split-merge-and-kill-deletes-two-ranges.md) and
 [a removal bug](bugs/node-remove-stops-healthy-nodes-for-good.md). All nodes and clients shared three busy cores, so each run had few faults.
 
 | Fault | Form | Tries | Result on 0.7.0 |
@@ -12,8 +12,41 @@ Not yet. Each was run against 0.7.0, which has [a replay bug](bugs/split-merge-a
 | `remove` | With `SF.NOW` sent without a pause through all other nodes | 2 removals of four nodes, 2 of six | Missed. No other node stopped |
 
 The runs of `remove` on four nodes failed for other reasons: an incremental came too late, or clients got `OVERLOADED`. Those are no catches.
-The last form of each fault is kept, since it has the trigger of the script that found the bug.
 
 The slow replays ran on three nodes with `--memory 512MiB`, to put flushes off, and `-XX:ActiveProcessorCount=8`, so that the metadata group has a loop of its own.
 
-Still to try: many more faults on idle cores, and a check that no replica is copied after an outage in which no disk was harmed. That would catch a single deleted copy.
+## The present forms
+
+`long-outage` now splits while the slow writes go on, and reads the merged range's keys back. It also fails if a node logs that it lacks that merge's right
+range, since a copy hides one deleted replica from clients. `remove` sends pipelines of `SF.NOW` through every node, the leaving one included.
+
+These ran on four cores, mostly beside other runs, with `--rate 50`, little or no background load, and `-XX:TieredStopAtLevel=1`. `long-outage` also had the
+memory and processor count above. Without the JVM flags, and with the split after the writes, it missed twice.
+
+| Fault | Build | Result |
+|---|---|---|
+| `long-outage` | 0.7.0 | Caught in the first outage, by one node's log |
+| `paused-command` | 0.7.0 | Caught at the first pause: the older value came back |
+| `remove` | 0.7.0 | Missed in 5 removals |
+| `remove` | 0.7.0, where a removed node closes 200 ms later | Caught at the fourth removal: three healthy nodes exited |
+| All three, before `remove` asked through the leaving node | 0.7.1 | Passed: one outage, two removals, two pauses |
+| `remove`, beside five outside cases and a build | 0.7.1 | Failed: the Java client got 77 `OVERLOADED`. No answer was wrong |
+| `remove`, alone | 0.7.1 | Passed: 8 removals |
+
+## The outside cases that are races
+
+Ten runs of each were wanted, and there was no time for them. No run failed.
+
+| Case | Passes of runs |
+|---|---|
+| `split-merge-and-kill`, `old-disk-outvotes`, `node-remove-stops` | 3 of 3 each |
+| `merge-replayed`, `write-is-stamped-below`, `keep-deletes` | 2 of 2 each |
+| `scan-shows-keys`, `dropped-schedule` | 1 of 1 each |
+| `age-counts` | 1 of 1, but all of its 48 restores were refused, so it shows little |
+
+Two missed their triggers, in one run each on crowded cores.
+
+| Case | Why | The project's test |
+|---|---|---|
+| `write-during-replay` | It needs 8 s of unsaved time and 8 s of replay, and no try had both. No stamp was too low | `WriteOrderTest.aWriteDuringTheReplayOfASplitIsStampedAboveThoseOfTheNewHalf`, which fails with the bug planted |
+| `wide-msets` | Even uncontended `MSET`s timed out, and it needs them under 4 s. 0.7.0 was not run beside it, so a slowdown is not ruled out | `ContendedTransactionsTest.wideTransactionsOnTheSameKeysAllCommit`, with 300 ranges behind slow links in place of 4,000 |

@@ -53,7 +53,11 @@ class Injector:
         for _ in range(2):
             reshaper.split()
             reshaper.merge()
-        cli, boundary = self._cluster.cli, self._leave_slow_replay(victims[0])
+        cli, stem = self._cluster.cli, f"replay/{keyspace.unique()}/"
+        keys, boundary = [stem + "b", stem + "c"], stem + "c"
+        cli("range", "split", stem, boundary, stem + "d")
+        self._ask(victims[0], [("SET", key, key) for key in keys])
+        left_id = self._split_after_slow_writes(victims[0], stem + "a", stem + "b")
         merge = [cli.program, "range", "merge", boundary, *cli.cluster_options()]
         with subprocess.Popen(merge, stdout=subprocess.PIPE) as merging:
             # A merge makes the nodes flush, so there is no time for the command to exit.
@@ -63,17 +67,23 @@ class Injector:
         victims[0].await_listening(HEAL_SECONDS)
         time.sleep(random.uniform(0, 1))
         self.kill(victims)
+        try:
+            [found] = persist(lambda: self._ask(victims[0], [("MGET", *keys)]), HEAL_SECONDS)
+            self._cluster.await_health()
+        finally:
+            _require_own_replay(victims, left_id)
+        if found != keys:
+            raise Failed(f"the merged range held {keys}, and after the outage {found}")
 
-    def _leave_slow_replay(self, node: FaultyNode) -> str:
-        """A range gets writes that are slow to apply and store nothing, and splits. Returns its new half's end."""
-        stem = f"replay/{keyspace.unique()}/"
-        cli, key = self._cluster.cli, stem + "a"
-        cli("range", "split", stem, stem + "c", stem + "d")
+    def _split_after_slow_writes(self, node: FaultyNode, key: str, boundary: str) -> int:
+        """The key gets writes that are slow to apply and store nothing. Returns the id of its range's new half."""
         slow = [("MULTI",), ("SET", key, "x" * 400_000), *[("APPEND", key, "x")] * 600, ("DEL", key), ("EXEC",)]
         with self._repeating(slow, [node] * 2):
             time.sleep(REPLAY_SECONDS)
-        cli("range", "split", stem + "b")
-        return stem + "c"
+            return self._cluster.cli("range", "split", boundary)["ranges"][0]["id"]
+
+    def _ask(self, node: FaultyNode, commands: list[tuple[str, ...]]) -> list:
+        return resp.ask(node.redis_address, resp.tls_context(self._cluster.cli.certs), commands)
 
     @contextlib.contextmanager
     def _repeating(self, commands: list[tuple[str, ...]], nodes: list[FaultyNode]) -> Iterator[None]:
@@ -83,8 +93,12 @@ class Injector:
         def repeat(node: FaultyNode) -> None:
             while not ended.is_set():
                 try:
-                    resp.ask(node.redis_address, tls, commands)
-                except Failed:
+                    with contextlib.closing(resp.Connection(node.redis_address, tls)) as connection:
+                        connection.send(commands)
+                        for _ in commands:
+                            if not ended.is_set():  # In a cluster that has stopped, each reply takes seconds.
+                                connection.receive()
+                except OSError:
                     ended.wait(0.1)
 
         with concurrent.futures.ThreadPoolExecutor(len(nodes)) as threads:
@@ -259,8 +273,9 @@ class Injector:
             if node.is_running():
                 raise Failed(f"{node.folder.name} was removed, but still runs")
 
-        # For the time they ask every node, and so they call this one as it closes.
-        with self._repeating([("SF.NOW",)], others * 2):
+        # For the time, each node asks all others. So this one hears of its removal from the first peer that knows, and
+        # the rest still call it as it closes. Long pipelines keep them asking while this process is busy.
+        with self._repeating([("SF.NOW",)] * 500, self._cluster.nodes):
             cli("node", "remove", old_id)
             persist(require_stop, HEAL_SECONDS)
         self._cluster.require_serving(others)
@@ -409,6 +424,13 @@ class Injector:
         _let_it_last()
         for node in self._cluster.nodes:
             node.host.heal()
+
+
+def _require_own_replay(nodes: list[FaultyNode], left_id: int) -> None:
+    """While a majority keeps its replicas, a copy makes up for a deleted one, and only the node's log tells of it."""
+    warning = f"Range {left_id} lacks the range that it merged with"
+    if lacking := [node.folder.name for node in nodes if warning in node.log.read_text(errors="replace")]:
+        raise Failed(f"no disk was harmed, but {lacking} logged: {warning}")
 
 
 def _cut_power(nodes):
