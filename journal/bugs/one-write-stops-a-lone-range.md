@@ -17,7 +17,9 @@ would have to read the disk before it is logged, and a block could still go bad 
 result. So the range answers nobody, and applies nothing more, until the store has flushed the failure. A later member starts from a copy.
 
 **Open.** A write that meets the block in a replay still stops its range. It may have been confirmed before the crash, with other keys too, so failing it
-would lose it unnoticed. `restore --replace` over the block still fails, since it must be able to put the old values back. A plain `SET` replaces a damaged key, and
+would lose it unnoticed. Its result followed from the lost value, so nothing can work it out again. The range goes on if the block becomes readable. Serving its other keys
+would take a kind of row that says "unknown", for every read, feed and backup to refuse. That was not tried.
+`restore --replace` over the block still fails. It must write a delete for each key that the backup lacks, or feeds and incrementals would keep that key, and only the block names them. A plain `SET` replaces a damaged key, and
 `init --restore` on an empty directory brings all back.
 
 **In a mixed cluster** nothing differs: no other replica applies the entry, and its receipt is an ordinary failure.

@@ -30,6 +30,7 @@ its log is so much longer that the absent node could still check it. The range t
 **Tests.** `StalledMergeTest`, and the test of a long log in `LatentDamageTest`.
 
 **Open.** Beside a leader whose log has a larger budget, the stalled replica's log still outgrows its own. With budgets of 8 to 1, as in the test that
-first showed this bug, `StalledMergeTest.itDoesSoBesideALeaderWithALargerBudget` is expected to fail.
+first showed this bug, `StalledMergeTest.itDoesSoBesideALeaderWithALargerBudget` is expected to fail. No further fix was tried. With no baseline, a shorter log means
+refusing writes sooner, keeping confirmed writes on one node, or copying a leader that the absent node could still check. Each costs more than the room does.
 
 **Cost.** The range commits nothing during the copy, and its leader reads it twice.

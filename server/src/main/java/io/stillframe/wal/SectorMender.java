@@ -18,17 +18,32 @@ final class SectorMender {
 
     private static final int CHUNK_BYTES = 1 << 20;
 
+    /** An empty file, made before a sector is written. The mended log has no other trace of its damage. */
+    private static final String MARK = "mended";
+
     /** Offsets between which no batch can be read. */
     private record Gap(SegmentFile file, long from, long to) {}
 
     private final List<LogRecord.Parity> sums = new ArrayList<>();
     private final List<Gap> gaps = new ArrayList<>();
+    private final LogDirectory directory;
 
-    private SectorMender() {}
+    private SectorMender(LogDirectory directory) {
+        this.directory = directory;
+    }
+
+    /** Whether this start has mended a sector, or an earlier one that may have ended before it could tell its node. */
+    static boolean hasMended(LogDirectory directory) throws IOException {
+        return directory.list().contains(MARK);
+    }
+
+    static void forget(LogDirectory directory) throws IOException {
+        directory.delete(MARK);
+    }
 
     /** Returns whether it has mended any. */
-    static boolean mend(List<SegmentFile> files) throws IOException {
-        SectorMender mender = new SectorMender();
+    static boolean mend(LogDirectory directory, List<SegmentFile> files) throws IOException {
+        SectorMender mender = new SectorMender(directory);
         // A file's last sum is in the next file.
         for (SegmentFile file : files.reversed()) {
             mender.survey(file);
@@ -84,7 +99,7 @@ final class SectorMender {
         return false;
     }
 
-    private static boolean close(Gap gap, LogRecord.Parity parity) throws IOException {
+    private boolean close(Gap gap, LogRecord.Parity parity) throws IOException {
         LogDirectory.File file = gap.file().file();
         byte[] change = ParitySums.masked(parity.sum(), parity.salt(), parity.to());
         ParitySums.fold(file.read(parity.from(), Math.toIntExact(parity.to() - parity.from())), parity.from(), change);
@@ -97,6 +112,8 @@ final class SectorMender {
             to = Math.min(end, from - from % SECTOR_BYTES + SECTOR_BYTES);
             toggle(bytes.array(), gap, from, to, change);
             if (isWhole(gap.file(), bytes)) {
+                directory.open(MARK).close();
+                directory.sync();
                 file.write(from, bytes.slice((int) (from - gap.from()), (int) (to - from)));
                 file.sync();
                 return true;

@@ -39,7 +39,9 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private final GroupCommit commits;
     private final OldEntries oldEntries;
     private final Cleaner cleaner;
+    private final LogDirectory directory;
     private List<LogRecord.State> checkpointed = List.of();
+    private boolean markedAsMended;
 
     SegmentedWal(Environment environment, Loop loop, LogDirectory directory, WalOptions options, Past past)
             throws IOException {
@@ -47,14 +49,12 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         Replay replay = new Replay();
         List<SegmentFile> all = files.openAll();
         Recovery.Result recovered;
-        String mended = null;
         try {
             recovered = new Recovery(files, replay).run(all, past);
         } catch (DamagedLogException damage) {
-            if (!SectorMender.mend(all)) {
+            if (!SectorMender.mend(directory, all)) {
                 throw damage;
             }
-            mended = "a bad sector had to be worked out from the others";
             replay = new Replay();
             recovered = new Recovery(files, replay).run(all, past);
         }
@@ -67,8 +67,10 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
 
         witnesses = replay.witnesses;
         note = replay.note;
-        skippedDamage = mended == null ? replay.skippedDamage() : mended;
-        skippedBefore = mended == null ? replay.damagedBefore() : recovered.end();
+        this.directory = directory;
+        markedAsMended = SectorMender.hasMended(directory);
+        skippedDamage = markedAsMended ? "a bad sector had to be worked out from the others" : replay.skippedDamage();
+        skippedBefore = markedAsMended ? recovered.end() : replay.damagedBefore();
         cacheBytesMax = options.cacheBytes();
         budgetBytes = options.budgetBytes();
         firstLocation = found.segments().getFirst().start();
@@ -121,6 +123,13 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
 
     @Override
     public void checkpoint() {
+        if (markedAsMended) {
+            markedAsMended = false;
+            threads.manageFiles(() -> {
+                SectorMender.forget(directory);
+                return () -> {};
+            });
+        }
         List<RangeLog> written =
                 logs.values().stream().filter(RangeLog::wasWritten).toList();
         List<LogRecord.State> states =

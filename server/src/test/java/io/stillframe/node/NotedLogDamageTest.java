@@ -7,7 +7,9 @@ import io.stillframe.raft.Entry;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import io.stillframe.wal.DamagedLogException;
+import io.stillframe.wal.LogDirectory;
 import io.stillframe.wal.Wal;
+import io.stillframe.wal.WalOptions;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -94,6 +96,31 @@ class NotedLogDamageTest {
         haltOnReading(log, 2);
 
         assertThat(start().log(1).lastIndex()).isEqualTo(2);
+    }
+
+    @Test
+    void aStartThatEndsJustAfterItHasMendedTheLogCostsNoData() throws IOException {
+        Wal log = start();
+        log.keepParityOnce(() -> true);
+        append(log, 1);
+        simulator.runFor(PATIENCE);
+        haltOnReading(log, 1);
+        SimProcess crashing = simulator.newMachine("node").start();
+        Wal.open(
+                crashing,
+                crashing.newLoop("range"),
+                LogDirectory.at(root.resolve("data/log")),
+                WalOptions.DEFAULT,
+                Wal.Past.MAYBE_NEW);
+        crashing.kill();
+
+        log = start();
+
+        assertThat(log.log(1).lastIndex()).isEqualTo(1);
+        assertThat(log.skippedDamage()).contains("a bad sector");
+        checkpoint(log, 1);
+        process.kill();
+        assertThat(start().skippedDamage()).as("once a run has known of it").isNull();
     }
 
     private void haltOnDamage(boolean flushed) throws IOException {
