@@ -115,6 +115,20 @@ class ChangeFeedTest extends ClusterFixture {
                 ErrorCode.FUTURE, "future", () -> cluster.call(new ReadChanges(Span.ALL, tomorrow, null, 1, false)));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aWriteLiesAboveTheResolvedTimeOfAFeedThatStartedALittleAhead(int waitMillis) {
+        long from = cluster.await(cluster.client::now) + Duration.ofMillis(450).toNanos();
+        ChangePage first =
+                cluster.await(() -> cluster.client.changes(Span.ALL, from, 10, Duration.ofMillis(waitMillis)));
+        cluster.load(1, 5);
+        ChangePage next =
+                cluster.await(() -> cluster.client.changes(Span.ALL, first.cursor(), 10, Duration.ofSeconds(2)));
+
+        assertThat(first.resolved()).isGreaterThanOrEqualTo(from);
+        assertThat(next.versions()).singleElement().matches(version -> version.timestamp() > first.resolved());
+    }
+
     @Test
     void restoredKeysComeOnceTheirJobHasEndedAndOtherKeysMeanwhile() {
         backUpAndDeleteAPrefix();

@@ -138,8 +138,7 @@ public final class ChangeFeed {
                 finish(null);
             } else if (position == null) {
                 hasAskedTime = true;
-                advanceAfter(Futures.on(loop, clock.now().apply(cursor.frontier.span()))
-                        .thenAccept(this::beginPass));
+                advanceAfter(nowOnceStarted().thenAccept(this::beginPass));
             } else if (!hasMemory) {
                 hasMemory = true;
                 advanceAfter(reserve(page.bytesMax).thenAccept(room -> result.whenComplete((_, _) -> room.close())));
@@ -155,13 +154,31 @@ public final class ChangeFeed {
             });
         }
 
-        private void beginPass(long now) {
+        /** A page may give the feed's start as {@code resolved}, so none is sent before that time has come. */
+        private CompletableFuture<Long> nowOnceStarted() {
+            return Futures.on(loop, clock.now().apply(cursor.frontier.span()))
+                    .thenCompose(now -> now >= call.from()
+                            ? CompletableFuture.completedFuture(now)
+                            : awaitStart(now).thenCompose(_ -> nowOnceStarted()));
+        }
+
+        private CompletableFuture<Void> awaitStart(long now) {
             if (call.from() - now > Limits.CLOCK_ALLOWANCE_NANOS) {
                 throw new StillframeException(
                         ErrorCode.FUTURE,
                         "%s is in the future: the cluster's time is %s"
                                 .formatted(Timestamps.format(call.from()), Timestamps.format(now)));
             }
+            return hasTime()
+                    ? Futures.delay(loop, Duration.ofNanos(call.from() - now))
+                    : Futures.failed(ErrorCode.UNAVAILABLE, "the cluster's time has yet to reach the feed's start");
+        }
+
+        private boolean hasTime() {
+            return loop.nanoTime() - endNanos < 0;
+        }
+
+        private void beginPass(long now) {
             if (cursor.to() - now > Limits.CLOCK_ALLOWANCE_NANOS && cluster.hasReached(Release.V0_7_1)) {
                 throw new StillframeException(ErrorCode.TOOOLD, """
                         the feed is at %d, which is ahead of the cluster's time: `range repair` has given up the nodes \
@@ -173,10 +190,9 @@ public final class ChangeFeed {
         }
 
         private void onGathered(@Nullable Throwable failure) {
-            boolean hasTime = loop.nanoTime() - endNanos < 0;
-            if (failure != null && hasTime && page.isEmpty() && Futures.isTransient(failure)) {
+            if (failure != null && hasTime() && page.isEmpty() && Futures.isTransient(failure)) {
                 advanceAfter(Futures.delay(loop, RETRY_PAUSE));
-            } else if (failure == null && hasTime && page.isWorthFilling()) {
+            } else if (failure == null && hasTime() && page.isWorthFilling()) {
                 advance();
             } else {
                 finish(failure);
