@@ -221,14 +221,15 @@ public final class Pass {
         return rights;
     }
 
+    /** Clients take NOPERM as final, so a refusal needs current rights too. */
     private Rights rightsOf(NamedUser user, String action) {
+        guard.requireCurrentRights();
         Rights rights = guard.rightsOf(user.name());
         if (rights == null) {
             throw refuse(
                     action,
                     "user " + user.name() + " is revoked, or has been given no rights, or none since `range repair`");
         }
-        guard.requireCurrentRights();
         return rights;
     }
 

@@ -146,6 +146,21 @@ class PassTest {
     }
 
     @Test
+    void aNodeThatMayHaveMissedAGrantDoesNotCallItsUserForbidden() {
+        guard.setUsers(Map.of("revoked", User.REVOKED));
+        for (String name : List.of("unknown", "revoked")) {
+            Pass held = guard.passFor(new NamedUser(name), "here");
+            Supplier<CompletableFuture<?>> read = () -> held.readFor(new Now(), () -> completedFuture(5L));
+
+            guard.serveUsersWhile(() -> false);
+            assertThat(Futures.codeOf(read.get().exceptionNow())).isEqualTo(ErrorCode.UNAVAILABLE);
+
+            guard.serveUsersWhile(() -> true);
+            assertForbidden(read.get());
+        }
+    }
+
+    @Test
     void prefixesThatAdjoinOrNestMakeOneSpan() {
         KeySet keys = new KeySet(Stream.of("b", "ab", "a", "d").map(Key::of));
 
