@@ -30,6 +30,11 @@ interface Backend {
         return true;
     }
 
+    /** Fails as {@link #write} would if the caller lacks the right to it. Nothing is written. */
+    default CompletableFuture<Void> requireRightTo(Write write) {
+        return CompletableFuture.allOf();
+    }
+
     CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait);
 
     CompletableFuture<Long> now();

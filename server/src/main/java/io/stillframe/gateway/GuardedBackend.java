@@ -45,6 +45,11 @@ record GuardedBackend(Backend store, Pass pass) implements Backend {
     }
 
     @Override
+    public CompletableFuture<Void> requireRightTo(Write write) {
+        return pass.writeFor(write, CompletableFuture::allOf);
+    }
+
+    @Override
     public CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait) {
         return pass.readFor(call, () -> store.changes(call, wait));
     }

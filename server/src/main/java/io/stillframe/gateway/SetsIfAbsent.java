@@ -56,7 +56,9 @@ final class SetsIfAbsent {
         if (triesLeft == 0) {
             return Futures.failed(ErrorCode.UNAVAILABLE, "the keys that MSETNX names keep changing");
         }
-        return plan(backend, all.steps())
+        // A plan drops the steps of a command that sets nothing, and those need the rights too.
+        return backend.requireRightTo(new Write(watches, all.steps(), true))
+                .thenCompose(_ -> plan(backend, all.steps()))
                 .thenCompose(plan -> attempt(backend, all, watches, plan))
                 .thenCompose(written -> written.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> write(backend, all, watches, triesLeft - 1)));

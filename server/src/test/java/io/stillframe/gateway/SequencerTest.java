@@ -127,6 +127,15 @@ class SequencerTest {
     }
 
     @Test
+    void aForbiddenMsetnxStopsItsTransactionEvenIfItWouldSetNothing() {
+        Pipeline pipeline = new Pipeline(new MemoryBackend(), () -> true);
+        pipeline.guard.setUsers(Map.of("ann", new User(List.of(Key.of("r/")), List.of(Key.of("w/")), false, false)));
+        pipeline.send("SET w/a 1", "MULTI", "INCR w/n", "MSETNX w/a 1 r/a 1", "EXEC", "EXISTS w/n r/a");
+
+        assertThat(pipeline.replies).endsWith("-NOPERM user ann may not write 'r/a'", ":0");
+    }
+
+    @Test
     void differentKeysAndConsecutiveWritesAreInFlightTogether() {
         HeldBackend held = new HeldBackend();
         new Pipeline(held).send("GET a", "GET b", "INCR c", "INCR c", "INCR c");
