@@ -138,7 +138,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [What `backup verify` found damaged stayed listed as restorable](old-damaged-manifest-stays-listed-as-restorable.md)
 - [A merged full forgets the cluster's splits](merged-full-forgets-the-clusters-splits.md)
 - [A merge of a long chain ran out of memory](merge-of-a-long-chain-runs-out-of-memory.md)
-- [A log that lost its end hid the newest backups](lost-end-of-the-log-hides-the-newest-backups.md)
+- **Open:** [A log that lost its end hid the newest backups](lost-end-of-the-log-hides-the-newest-backups.md)
 - [A lifecycle rule that frees nothing ends the warning](lifecycle-rule-that-frees-nothing-ends-the-warning.md)
 - [A legal hold on one backup stops all pruning](legal-hold-on-one-backup-stops-all-pruning.md)
 - [`--keep` deleted the last sound full](keep-deletes-the-last-sound-merged-full.md)
@@ -268,7 +268,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Old disks and reboots
 
-- **Open:** [A restart makes an old disk go while its ranges still need it](restart-sets-a-needed-old-disk-aside.md)
+- [A restart makes an old disk go while its ranges still need it](restart-sets-a-needed-old-disk-aside.md)
 - [A candidate that had forgotten `node lost` was never elected](candidate-that-forgot-node-lost-is-never-elected.md)
 - [One start without UTF-8 made every node set sound data aside](data-set-aside-when-its-real-path-is-not-ascii.md)
 - [A kill seconds after a rebooted node was whole stopped ranges](kill-long-after-a-reboot-stops-ranges.md)
@@ -429,7 +429,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Change feeds and breaks in history
 
-- **Open:** [Retries of a damaged key stop a feed](retries-of-a-damaged-key-stop-a-feed.md)
+- [Retries of a damaged key stop a feed](retries-of-a-damaged-key-stop-a-feed.md)
 - [A feed that waited withheld `resolved`](waiting-feed-withholds-resolved.md)
 - [A transaction whose anchor was down stopped the feeds of other keys](lost-anchor-stops-the-feeds-of-other-keys.md)
 - [A long restore or import gave feeds `TOOOLD`](long-load-gives-feeds-tooold.md)
@@ -484,7 +484,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Other
 
-- **Open:** [A power cut brings an upgrade's refusals back](power-cut-brings-an-upgrades-refusals-back.md)
+- [A power cut brings an upgrade's refusals back](power-cut-brings-an-upgrades-refusals-back.md)
 - [A standby went back to an old full](standby-goes-back-to-an-old-full.md)
 - [A slow start let a large jump in](staggered-start-lets-a-large-jump-in.md)
 - [Probes for large packets make live nodes seem down](probes-make-live-nodes-seem-down.md)
@@ -530,7 +530,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A full with history was listed as unproven just after an upgrade](full-after-an-upgrade-is-unproven.md)
 - [One failed part of a merge ended the other parts' hold](failed-part-ends-the-other-parts-hold.md)
 - [A decision without parts was never forgotten](decision-without-parts-is-never-forgotten.md)
-- [A node that is cut off keeps withdrawn rights](cut-off-node-keeps-withdrawn-rights.md)
+- **Open:** [A node that is cut off keeps withdrawn rights](cut-off-node-keeps-withdrawn-rights.md)
 - [Contended keys got other clients' writes refused](contended-keys-refuse-other-clients-writes.md)
 - **Open:** [Wall clocks that were ahead at a start were believed for good](clocks-that-are-ahead-at-a-start-are-believed.md)
 - [`changes --cursor` blamed an import that had ended](changes-blames-an-import-that-has-ended.md)
@@ -575,8 +575,17 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A checkpoint that the store would not read stopped everything](unreadable-checkpoint-stops-everything.md)
 - [Backups were built on an old manifest that had gone bad](backups-built-on-an-old-bad-manifest.md)
 - [One full disk cost an incremental its history](one-full-disk-costs-an-incremental-its-history.md)
-- [A feed is told to finish an upgrade that is finished](feed-is-refused-as-if-not-upgraded.md) (open)
-- [A repair does not name an import that it cuts, if its survivors missed all of it](repair-does-not-name-a-forgotten-import.md) (open)
+- [A feed is told to finish an upgrade that is finished](feed-is-refused-as-if-not-upgraded.md)
+- [A repair does not name an import that it cuts, if its survivors missed all of it](repair-does-not-name-a-forgotten-import.md)
 - [A repair waits for ever after a further loss](repair-stalls-after-a-further-loss.md)
 - [A round that an operator deleted leaves a gap](deleted-round-leaves-a-gap.md)
 - [A fresh `WATCH` fails after an outage](fresh-watch-fails-after-an-outage.md)
+- [A backup of 0.7.0 restored the time before its cluster as empty](backup-of-0.7.0-restores-the-time-before-its-cluster.md)
+- [A crash just after the log was mended cost the node its data](crash-after-mending-the-log-costs-the-node.md)
+- [A cut-off node answered NOPERM to a new user](cut-off-node-answers-noperm-to-a-new-user.md)
+- [A feed resolved a future time](feed-resolves-a-future-time.md)
+- **Open:** [Mass deletes fill the disk](mass-deletes-fill-the-disk.md)
+- [An MSETNX inside MULTI escaped NOPERM](msetnx-in-multi-escapes-noperm.md)
+- [A repair took history that a later full contradicts](repair-takes-history-that-a-later-full-contradicts.md)
+- [A restore lost its pins](restore-loses-its-pins.md)
+- [A rollback was refused beside an unrelated dead node](rollback-is-refused-beside-an-unrelated-dead-node.md)

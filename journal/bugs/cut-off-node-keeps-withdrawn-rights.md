@@ -20,3 +20,10 @@ but the two still took the user's writes 40 s later: they were half of the nodes
 leases for ever. The settings now name the witnesses, and peers renew for an hour at most.
 Two tests that had been expected to fail show these: `UsersTest.aRevocationThatSucceedsAfterTheClusterGrewBindsThoseThatWereCutOffBefore`
 and `aRevocationThatMostNodesLackFailsAndBindsThemWithinAnHour`. The second had asked for 15 s, which no rule can give that also serves users while the metadata group is down.
+
+## What stays open
+
+A cut-off half keeps withdrawn rights for up to an hour. `UsersTest` once demanded 15 s there, and was loosened.
+
+A fix was built in which only the metadata leader renews the lease. It passed the strict test and `faults.users`, but its run of 200 seeds timed out, and no tester saw it,
+so it was left out. It would refuse named users after 15 s without a metadata leader, since cut-off nodes cannot tell a dead group from one that is revoking.
