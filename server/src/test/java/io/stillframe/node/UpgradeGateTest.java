@@ -42,6 +42,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is new in a release waits until every node runs it. */
 class UpgradeGateTest {
+    /** See "The time at a start" in docs/operations.md. */
+    private static final Duration START_WAIT = Duration.ofSeconds(20);
+
     private final TestCluster cluster = new TestCluster();
 
     @Test
@@ -180,17 +183,38 @@ class UpgradeGateTest {
 
     @Test
     void aCrashJustAfterAnUpgradeBringsNoRefusalBack() {
+        assertNoRefusalAfter(() -> cluster.nodes.forEach(TestNode::kill), Duration.ZERO);
+    }
+
+    /** No disk shows that all nodes were upgraded, so writes wait for what the outage has left of {@link #START_WAIT}. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 20})
+    void aPowerCutJustAfterAnUpgradeBringsNoRefusalBack(int outageSeconds) {
+        Duration outage = Duration.ofSeconds(outageSeconds);
+        assertNoRefusalAfter(
+                () -> {
+                    cluster.nodes.forEach(TestNode::cutPower);
+                    cluster.runFor(outage);
+                },
+                START_WAIT.minus(outage));
+    }
+
+    /** The write arrives before the nodes have heard from each other. It has five seconds beyond the wait. */
+    private void assertNoRefusalAfter(Runnable crash, Duration wait) {
         found(Release.V0_6_0);
         cluster.awaitServing();
-        cluster.put("a", "1");
-        upgradeAndForget();
+        SimProcess user = cluster.simulator.newMachine("user").start();
+        ClientOptions options = ClientOptions.of(cluster.nodes.getFirst().join).withTimeout(wait.plusSeconds(5));
+        AsyncClient client = new AsyncClient(user, user.newLoop("user"), options);
+        cluster.result(client.put(Key.of("a"), "1".getBytes(UTF_8)));
+        upgradeAndForget(crash);
         for (TestNode node : cluster.nodes) {
             cluster.nodes.forEach(other -> cluster.simulator.network().block(node.machine, other.machine));
         }
         cluster.simulator.network().breakConnections(1);
         cluster.runFor(Duration.ofSeconds(2));
 
-        var write = cluster.client().put(Key.of("a"), "2".getBytes(UTF_8), Duration.ofHours(1));
+        var write = client.put(Key.of("a"), "2".getBytes(UTF_8), Duration.ofHours(1));
         cluster.runFor(Duration.ofSeconds(1));
         cluster.simulator.network().heal();
 
@@ -202,7 +226,7 @@ class UpgradeGateTest {
     void aMetadataLeaderThatHasForgottenTheUpgradeKnowsOfItBeforeItsJobsStart() {
         found(Release.V0_7_0);
         cluster.awaitServing();
-        upgradeAndForget();
+        upgradeAndForget(() -> cluster.nodes.forEach(TestNode::cutPower));
         List<Boolean> known = new ArrayList<>();
 
         for (TestNode node : cluster.nodes) {
@@ -214,7 +238,7 @@ class UpgradeGateTest {
     }
 
     /** Ends the upgrade, and restarts all nodes as if none had saved that. */
-    private void upgradeAndForget() {
+    private void upgradeAndForget(Runnable crash) {
         cluster.runFor(Duration.ofSeconds(5));
         List<byte[]> views =
                 cluster.nodes.stream().map(node -> node.disk.read(Item.PEERS)).toList();
@@ -228,7 +252,7 @@ class UpgradeGateTest {
                 "the gate",
                 Duration.ofMinutes(1),
                 () -> all.stream().allMatch(seen -> seen.isDone() && seen.join().hasReached(Release.CURRENT)));
-        cluster.nodes.forEach(TestNode::kill);
+        crash.run();
         for (int i = 0; i < views.size(); i++) {
             cluster.nodes.get(i).disk.write(Item.PEERS, views.get(i));
         }
