@@ -49,4 +49,4 @@ a stall got them back only step by step. Now each range must have been fit once 
 | 52 ms | 43, 8 | 34, 12 |
 | 60 ms | 51, 5 | 34, 8 |
 
-A node that stalls in the last seconds of a spread can still end it short of leases, until balancing has caught up.
+A node that stalled during the last splits still ended short of leases, so `workload split` [now waits after those too](bugs/spread-ends-with-a-node-short-of-leases.md).

@@ -348,6 +348,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Placement and bad links
 
+- [A spread ended with a node short of leases](spread-ends-with-a-node-short-of-leases.md)
 - [One cut link keeps a dead node's replica from being rebuilt](cut-link-holds-up-a-repair.md)
 - **Open:** [A frozen zone gave long stalls, and refusals at the healthy nodes](frozen-zone-stalls-and-refuses-at-healthy-nodes.md)
 - **Open:** [A node that loses only large packets keeps its leases](node-that-loses-large-packets.md)

@@ -75,8 +75,9 @@ final class RangeCommands {
         return begun(operations.splitAll(sorted, true)).thenApply(_ -> rangesOf(sorted));
     }
 
+    /** Balancing is held during the splits, so it has yet to make up for the leases that a stalled node lost in them. */
     CompletableFuture<Void> spread(List<Key> keys) {
-        return begun(splitAndScatter(keys, true));
+        return begun(splitAndScatter(keys, true).thenCompose(_ -> awaitQuiet(keys)));
     }
 
     /** A change that is given up may have taken some of its steps, and its last may still be under way. */
