@@ -105,7 +105,7 @@ class UndoingTest extends ClusterFixture {
         TestCluster old = cluster.replace(new Admin.Init());
         JobInfo job = pauseRestoreOverDeletedKeys(old);
         pass(5);
-        old.nodes.forEach(node -> dropOverwrittenDeletes(requireNonNull(node.disk.store())));
+        old.nodes.forEach(node -> dropOverwrittenDeletes(requireNonNull(node.disk.store()), 0));
         for (TestNode node : old.nodes) {
             node.cutPower();
             node.release = Release.CURRENT;
@@ -160,7 +160,7 @@ class UndoingTest extends ClusterFixture {
     }
 
     /** As 0.7.0 does when it collects the newer runs, and leaves the deleted values in the oldest. */
-    private static void dropOverwrittenDeletes(Store store) {
+    static void dropOverwrittenDeletes(Store store, long gcThreshold) {
         List<Version> left = versionsIn(store).stream()
                 .filter(version ->
                         version.isLive() || !store.latest(version.key()).isLive())
@@ -168,6 +168,7 @@ class UndoingTest extends ClusterFixture {
         Store.Batch batch = store.batch();
         batch.clear(Span.ALL);
         left.forEach(batch::put);
+        batch.raiseGcThreshold(gcThreshold);
         batch.commit();
         store.flush();
     }

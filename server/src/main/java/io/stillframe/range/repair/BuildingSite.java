@@ -113,11 +113,22 @@ final class BuildingSite implements RepairPort.Site {
 
     @Override
     public boolean mayBeUsed(List<Restore> restores, long through) {
-        List<ClosedPeriod> undone = undone(restores, false);
         return through > sealedAt()
-                ? undone.isEmpty() && unsettled(restores, false).isEmpty()
-                : undone.stream()
-                        .allMatch(period -> period.since() >= shop.store().gcThreshold());
+                ? undone(restores, false).isEmpty()
+                        && unsettled(restores, false).isEmpty()
+                : canTakeBack(undone(restores, false)) && canTakeBack(undone(restores, true));
+    }
+
+    /**
+     * A stored row below the GC threshold may have replaced a value or a delete for good. Rows that are only in
+     * the log have replaced nothing yet.
+     */
+    private boolean canTakeBack(List<ClosedPeriod> undone) {
+        long storedUpTo = survivor == null || survivor.spilled().isStored()
+                ? Long.MAX_VALUE
+                : survivor.remains().appliedAt();
+        return undone.stream()
+                .allMatch(period -> period.since() >= shop.store().gcThreshold() || period.since() > storedUpTo);
     }
 
     private List<Restore> unsettled(List<Restore> restores, boolean withTail) {
