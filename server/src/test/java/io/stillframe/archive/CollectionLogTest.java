@@ -20,6 +20,7 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CheckedJson;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Piece;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -68,6 +69,36 @@ class CollectionLogTest {
         destination.beforeEachCall(MemoryDestination.Fault.NONE);
         addFulls(archive, 300, 340);
         assertThat(destination.list(Layout.LOG)).hasSizeLessThan(2 * 66);
+    }
+
+    @Test
+    void trimmingCatchesUpWithMoreEntriesThanOneListingHas() {
+        Destination paged = (Destination) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Destination.class}, (_, method, arguments) -> {
+                    try {
+                        return method.getName().equals("listFirst")
+                                ? destination.list((String) arguments[0]).stream()
+                                        .limit(1000)
+                                        .toList()
+                                : method.invoke(destination, arguments);
+                    } catch (InvocationTargetException failure) {
+                        throw failure.getCause();
+                    }
+                });
+        claimed(destination);
+        Archive archive = new Archive(paged, History.KEY);
+        destination.beforeEachCall((operation, _) -> {
+            if (operation == Operation.DELETE) {
+                throw new SetupException("this key may not delete", null);
+            }
+        });
+        addFulls(archive, 1, 1200);
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+
+        addFulls(archive, 1201, 1340);
+
+        assertThat(destination.list(Layout.LOG).size()).isLessThan(2 * 66);
+        assertThat(archive.list()).hasSize(1340);
     }
 
     @Test

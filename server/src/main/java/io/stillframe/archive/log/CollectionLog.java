@@ -35,6 +35,8 @@ public final class CollectionLog implements Keyring.EarlierKeys {
     private static final Pattern NAME = Pattern.compile("(\\d{10})\\.\\d+(\\.copy)?");
     /** An entry repeats at most so many changes. As many entries stay, so that no listing is overtaken by trimming. */
     private static final int RECENT_MAX = 32;
+    /** So many old entries fit on a listing's first page, with their twins and behind the entries that stay. */
+    private static final int TRIMMED_MAX = 400;
 
     private final Destination destination;
     private final Twins twins;
@@ -256,12 +258,34 @@ public final class CollectionLog implements Keyring.EarlierKeys {
     /** A versioned bucket would list past every delete marker, so this goes by the numbers unless the last trimming failed. */
     private List<String> sinceLastTrimming(long firstKept) {
         long first = Math.max(1, firstKept - RECENT_MAX);
-        return namesOf(first - 1).anyMatch(name -> destination.read(name, 0, 1) != null)
-                ? listedBefore(firstKept)
-                : LongStream.range(first, firstKept)
-                        .boxed()
-                        .flatMap(CollectionLog::namesOf)
-                        .toList();
+        if (!exists(first - 1)) {
+            return namesOf(first, firstKept);
+        }
+        if (!exists(firstKept - TRIMMED_MAX)) {
+            return listedBefore(firstKept);
+        }
+        // A listing would give the newest, and without those no later trimming would know of the rest.
+        long oldest = oldestUpTo(firstKept - TRIMMED_MAX);
+        return namesOf(oldest, oldest + TRIMMED_MAX);
+    }
+
+    /** Finds where the entries begin that lead up to this one, which exists. */
+    private long oldestUpTo(long number) {
+        long absent = 0;
+        long present = number;
+        while (present - absent > 1) {
+            long middle = (absent + present) / 2;
+            if (exists(middle)) {
+                present = middle;
+            } else {
+                absent = middle;
+            }
+        }
+        return present;
+    }
+
+    private boolean exists(long number) {
+        return number > 0 && namesOf(number).anyMatch(name -> destination.read(name, 0, 1) != null);
     }
 
     /** Oldest first, so that the next trimming sees it if some are left. */
@@ -308,6 +332,13 @@ public final class CollectionLog implements Keyring.EarlierKeys {
 
     private static Stream<String> namesOf(long number) {
         return Stream.of(nameOf(number), nameOf(number) + Twins.COPY);
+    }
+
+    private static List<String> namesOf(long first, long end) {
+        return LongStream.range(first, end)
+                .boxed()
+                .flatMap(CollectionLog::namesOf)
+                .toList();
     }
 
     private static String nameOf(long number) {
