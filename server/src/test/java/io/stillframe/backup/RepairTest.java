@@ -326,6 +326,33 @@ class RepairTest extends RepairFixture {
         assertThat(saved()).isEqualTo(before);
     }
 
+    @Test
+    void theReportSaysThatItCannotListAFinishedTransactionWhichItCuts() {
+        form(7);
+        place(key(100), 1, 2, 3);
+        cluster.call(new Admin.MoveLease(key(0), 7));
+        node(5).cutPower();
+        Write write = new Write(
+                        List.of(), List.of(Step.put(key(0), new byte[1]), Step.put(key(100), new byte[1])), false)
+                .withAnchor(key(0));
+        long commit = cluster.await(() -> cluster.client.write(write)).timestamp();
+        pass(3);
+        destroy(6, 7);
+        node(5).start();
+
+        RepairReport report = repair(usual());
+
+        assertThat(cluster.await(() -> cluster.client.get(key(100))).timestamp())
+                .isEqualTo(commit);
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).timestamp()).isLessThan(commit);
+        assertThat(commit)
+                .isGreaterThan(spanOfFirstKey(report).exactThrough())
+                .isLessThanOrEqualTo(spanOfFirstKey(report).lostUntil());
+        assertThat(report.transactions()).isEmpty();
+        assertThat(report.notes())
+                .anyMatch(note -> note.contains("A transaction that finished") && note.contains("not listed"));
+    }
+
     /** If the election outlasts the repair's patience, the report names the range's keys instead. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
