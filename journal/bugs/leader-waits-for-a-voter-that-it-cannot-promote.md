@@ -12,3 +12,5 @@ But a learner confirms nothing, and the promotion could not be committed without
 **A mixed cluster.** Only the leader decides this. One of 0.7.0 waits for `range trust --uncompared`.
 
 **Test.** That seed, which `FeedSimulationTest` runs. It reaches this state only with that commit's timing, and no directed test does.
+
+**Cost.** The leader can now send a copy of a state that nobody has confirmed, where it used to wait for good. It also counts the logged voters each time that it looks for a witness. Not measured.

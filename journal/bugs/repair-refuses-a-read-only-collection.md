@@ -9,3 +9,6 @@
 **Fix.** It goes on in both cases. A full share still fails it with that reason, since freeing space there also lets a frozen node complete its round.
 
 **Test.** `BackupsInRepairTest.aRepairReadsAReadOnlyCollectionWithAnUnfinishedRound`.
+
+**Cost.** The unfinished round's files stay, so a lost node that was only frozen, and may still write there, could complete that round with lost writes. That was so already where the nodes may not delete.
+A read-only mount is known only by Linux's English words for the error. The fix adds no read or write. Not measured.

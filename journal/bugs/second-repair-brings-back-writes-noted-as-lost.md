@@ -8,3 +8,5 @@ A second repair rebuilt a span from the backups: 50 live keys were gone and 50 a
 **Cause and fix.** Those of [the repair that stuck to a damaged backup](repair-sticks-to-a-damaged-backup.md): it reached back through the older, wrong chain.
 
 **Test.** `BackupsInRepairTest.aRepairTakesNoHistoryThroughLostWrites`.
+
+**Cost.** As there: a span that comes from the backups alone, and from an older full, is read twice more, and its history can be shorter than the plan said. Not measured.

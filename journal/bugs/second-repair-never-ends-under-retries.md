@@ -13,3 +13,6 @@ so a few clients leave no such moment.
 **In a mixed cluster** nothing differs, since such a repair waits for the end of the upgrade.
 
 **Test.** `DamagedSurvivorTest.itDoesSoWhileClientsKeepRetryingWritesOfTheDamagedKey`.
+
+**Cost.** The range applies nothing more once the repair asks, so writes that it had logged but not applied are left to the repair. It is looked at every 10 ms until it is idle.
+Every range checks one more flag before it applies entries. Not measured.
