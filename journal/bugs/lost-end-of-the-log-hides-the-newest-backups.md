@@ -15,8 +15,12 @@ refused its promotion already. A leader of 0.7.0 restores as before. `LostNewest
 
 **Cost of that.** A needless refusal if the newest backup was deleted, and then one of an earlier moment was taken.
 
-**Open** for other readers, such as a new cluster after a disaster: the files are those of a sound collection at an earlier time, so no fix is possible.
-`LostNewestTest.aNewClusterDoesNotTakeTheEarlierStateForTheNewest` is expected to fail. Nor is anything refused under another URI, once the job's row has expired,
-or if the log no longer has the newest backup's own entry, as after `backup reindex`. `backup verify` names any data that is left.
+**Third fix.** Rounds of continuous backup are no jobs, so their loss went unseen. A schedule's `Reach` is now a `Sighting` too. It is only ever the time of a backup that
+the log has listed, and it is taken before the collection is read, so a round that completes meanwhile causes no refusal. A drop keeps that time in a table of its own,
+once every node runs 0.7.1. `LostNewestTest.alsoIfTheyWereRounds` shows both, and the tests after it that pruning, folding, a deletion and a copy cause no refusal.
 
-**Left to do.** Rounds of continuous backup are no jobs, so their loss goes unseen (`alsoIfTheyWereRounds`). The schedule's `Reach` has their time, and could be a `Sighting` too.
+**Cost of that.** One row for each of 32 dropped schedules. The needless refusal above can also follow a deletion of rounds while a fold is under way. Nothing was timed.
+
+**Open** for other readers, such as a new cluster after a disaster: the files are those of a sound collection at an earlier time, so no fix is possible.
+`LostNewestTest.aNewClusterDoesNotTakeTheEarlierStateForTheNewest` is expected to fail. Nor is anything refused under another URI, once the job's row has expired
+and no schedule remembers the time, or if the log no longer has the newest backup's own entry, as after `backup reindex`. `backup verify` names any data that is left.

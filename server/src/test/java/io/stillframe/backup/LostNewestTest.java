@@ -8,13 +8,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.protocol.Key;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,22 +49,68 @@ class LostNewestTest extends ClusterFixture {
         cluster.completed(cluster.startReplace(full, "key/"));
     }
 
-    @Test
-    void alsoIfTheyWereRounds() {
-        cluster.call(new ScheduleCalls.CreateSchedule(
-                1, TestCluster.URI, null, "0 0 29 2 *", "0 30 * * * *", 0, false, true, Pace.USUAL, false));
-        pass(20);
-        earlierFiles = Set.copyOf(destination.files().keySet());
-        cluster.load(10, 3);
-        pass(10);
-        cluster.call(new ScheduleCalls.PauseSchedule(1));
-        pass(5);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoIfTheyWereRounds(boolean dropped) {
+        saveRounds(dropped);
         loseLaterFiles(true);
+        long left = archive.list().getLast().asOf();
 
-        Throwable refusal = catchThrowable(() -> cluster.startReplace(NEWEST, "key/"));
+        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/"))
+                .hasMessageContainingAll(REFUSAL, "--as-of " + left);
+        cluster.completed(cluster.startReplace(left, "key/"));
+    }
 
-        KnownIssue.expectedToFail(
-                "a refusal", () -> assertThat(refusal).as("a refusal").isNotNull());
+    @Test
+    void aRunningScheduleSavesTheLostRoundsAgain() {
+        saveRounds(false);
+        loseLaterFiles(false);
+        cluster.call(new ScheduleCalls.ResumeSchedule(1, false));
+        pass(30);
+
+        cluster.completed(cluster.startReplace(NEWEST, "key/"));
+
+        assertThat(cluster.contents()).hasSize(10).allMatch(row -> row.value().length == 3);
+    }
+
+    @Test
+    void roundsThatAreBeingSavedFoldedAndPrunedAreNeverMissed() {
+        long keepNanos = Duration.ofSeconds(30).toNanos();
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 * * * * *", "*/20 * * * * *", keepNanos, false, true, Pace.USUAL, false));
+
+        for (int i = 0; i < 60; i++) {
+            simulator.runFor(Duration.ofMillis(2100));
+            cluster.completed(cluster.startReplace(NEWEST, "key/"));
+        }
+
+        assertThat(archive.list()).noneMatch(backup -> backup.asOf() == full);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedRoundsAreNotMissed(boolean dropped) {
+        saveRounds(dropped);
+        Set<String> later = archive.list().stream()
+                .map(BackupSummary::id)
+                .filter(id -> !earlierFiles.contains(Layout.manifestOf(id)))
+                .collect(Collectors.toSet());
+        archive.deletions().delete(later, Long.MAX_VALUE, Runnable::run);
+
+        cluster.completed(cluster.startReplace(NEWEST, "key/"));
+
+        assertThat(cluster.contents()).hasSize(10).allMatch(row -> row.value().length == 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAreThoseThatAnOlderCopyElsewhereLacks(boolean dropped) {
+        saveRounds(dropped);
+        loseLaterFiles(false);
+
+        cluster.completed(startReplaceFromCopy());
+
+        assertThat(cluster.contents()).hasSize(10).allMatch(row -> row.value().length == 2);
     }
 
     @Test
@@ -104,10 +153,7 @@ class LostNewestTest extends ClusterFixture {
     void norIsOneThatAnOlderCopyElsewhereLacks() {
         loseLaterFiles(false);
 
-        JobInfo rollback = cluster.call(new JobCalls.ReplaceKeys(
-                new JobCalls.StartRestore(cluster.newRequestId(), "/copy", null, NEWEST, Key.of("key/"))));
-
-        assertThat(cluster.completed(rollback).asOf()).isEqualTo(full);
+        assertThat(cluster.completed(startReplaceFromCopy()).asOf()).isEqualTo(full);
     }
 
     @Test
@@ -119,6 +165,27 @@ class LostNewestTest extends ClusterFixture {
 
         KnownIssue.expectedToFail(
                 "a refusal", () -> assertThat(refusal).as("a refusal").isNotNull());
+    }
+
+    /** Only the later files have the keys' third values. The schedule is then dropped or paused. */
+    private void saveRounds(boolean dropped) {
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 0 29 2 *", "0 30 * * * *", 0, false, true, Pace.USUAL, false));
+        pass(20);
+        earlierFiles = Set.copyOf(destination.files().keySet());
+        cluster.load(10, 3);
+        pass(10);
+        if (dropped) {
+            cluster.call(new ScheduleCalls.DropSchedule(1));
+        } else {
+            cluster.call(new ScheduleCalls.PauseSchedule(1));
+        }
+        pass(5);
+    }
+
+    private JobInfo startReplaceFromCopy() {
+        return cluster.call(new JobCalls.ReplaceKeys(
+                new JobCalls.StartRestore(cluster.newRequestId(), "/copy", null, NEWEST, Key.of("key/"))));
     }
 
     private void loseLaterFiles(boolean dataStays) {

@@ -60,7 +60,7 @@ public final class Coordinator {
     private Coordinator(Term term, SavedSchedules schedules, Merger merger) {
         this.term = term;
         this.store = new JobStore(term);
-        this.provenance = new Provenance(term, store);
+        this.provenance = new Provenance(term, store, schedules);
         this.times = new ReadTimes(store, provenance, new LostWindows(term.leader()));
         this.protections = new Protections(term, times);
         this.summariser = new Summariser(term, store);

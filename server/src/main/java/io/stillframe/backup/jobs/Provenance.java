@@ -56,13 +56,15 @@ final class Provenance {
 
     private final Term term;
     private final JobStore store;
+    private final SavedSchedules schedules;
     private final MetaTable<Row> table;
     private final MetaTable<Opened> opened;
     private final MetaTable<Former> former;
 
-    Provenance(Term term, JobStore store) {
+    Provenance(Term term, JobStore store, SavedSchedules schedules) {
         this.term = term;
         this.store = store;
+        this.schedules = schedules;
         this.table = term.leader().table("origin.1", Row.class);
         this.former = term.leader().table("former-clusters.1", Former.class);
         this.opened = term.leader().table(OPENED, Opened.class);
@@ -89,7 +91,7 @@ final class Provenance {
     }
 
     private List<Sighting> sightings() {
-        List<Sighting> sightings = new ArrayList<>();
+        List<Sighting> sightings = new ArrayList<>(schedules.sightings());
         for (Job job : store.all()) {
             String source = job.kind().isBackup() ? term.cluster().clusterId() : job.sourceCluster();
             if (job.succeeds() && source != null && job.plan() instanceof Plan.Settled plan) {

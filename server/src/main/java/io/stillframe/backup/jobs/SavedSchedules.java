@@ -22,6 +22,9 @@ public interface SavedSchedules {
     @Nullable
     Location locationOf(long schedule);
 
+    /** How far the schedules have saved, by jobs or by rounds. It includes those that were dropped last. */
+    List<Sighting> sightings();
+
     /** Has the schedule compare its key and progress with its collection. */
     void doubt(long schedule);
 

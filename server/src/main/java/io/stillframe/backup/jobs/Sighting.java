@@ -1,4 +1,4 @@
 package io.stillframe.backup.jobs;
 
 /** The collection at the URI is known to have had the cluster's state at this time. */
-record Sighting(String uri, String cluster, long asOf) {}
+public record Sighting(String uri, String cluster, long asOf) {}

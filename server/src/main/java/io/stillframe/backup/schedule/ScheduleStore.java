@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.backup.continuous.Reach;
 import io.stillframe.backup.jobs.Counter;
 import io.stillframe.backup.jobs.SavedSchedules;
+import io.stillframe.backup.jobs.Sighting;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.merge.ProofLedger;
 import io.stillframe.backup.readback.ReadBacks;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of schedules, and which of them may disagree with their collections. */
@@ -34,6 +36,7 @@ final class ScheduleStore implements SavedSchedules {
     private final MetaTable<Reach> reaches;
     private final MetaTable<DueMerge> merges;
     private final ProofLedger.Tables proofs;
+    private final DroppedSchedules dropped;
     private final Counter ids;
     private final Set<Long> doubted = new HashSet<>();
 
@@ -44,6 +47,7 @@ final class ScheduleStore implements SavedSchedules {
         this.reaches = term.leader().table("reaches.1", Reach.class);
         this.merges = term.leader().table("due-merges.1", DueMerge.class);
         this.proofs = new ProofLedger.Tables(term.leader());
+        this.dropped = new DroppedSchedules(term);
         this.ids = new Counter(term.leader(), "schedule-ids.1");
     }
 
@@ -93,6 +97,19 @@ final class ScheduleStore implements SavedSchedules {
     public @Nullable Location locationOf(long id) {
         Schedule schedule = find(id);
         return schedule == null ? null : schedule.location();
+    }
+
+    @Override
+    public List<Sighting> sightings() {
+        return Stream.concat(all().stream().map(this::sightingOf), dropped.sightings())
+                .toList();
+    }
+
+    private Sighting sightingOf(Schedule schedule) {
+        return new Sighting(
+                schedule.location().uri(),
+                term.cluster().clusterId(),
+                reachOf(schedule).saved());
     }
 
     @Override
@@ -162,6 +179,9 @@ final class ScheduleStore implements SavedSchedules {
         Changes changes = confirm(id, term.leader().changes());
         ReadBacks.forget(term, id, changes);
         Schedule schedule = find(id);
+        if (schedule != null) {
+            dropped.add(id, sightingOf(schedule), changes);
+        }
         if (schedule != null && schedule.merges()) {
             proofsOf(id).forget(deleteMerge(id, changes));
         }
