@@ -71,9 +71,7 @@ class Rounds:
         voters = set(self._cluster.status()["meta_voters"])
         pairs = [pair for ids in self._replica_sets() for pair in itertools.combinations(ids, 2) if set(pair) - voters]
         victims = [self._by_id[id_] for id_ in random.choice(pairs)]
-        for victim, other in itertools.product(victims, self._others(victims)):
-            victim.host.drop_packets_from(other.host)
-            other.host.drop_packets_from(victim.host)
+        self._cut_off(victims)
         self._revoke(user, self._others(victims))
         time.sleep(LEASE_SECONDS + TRAFFIC_SECONDS)
         for victim in victims:
@@ -91,18 +89,25 @@ class Rounds:
         victim.send_signal(signal.SIGCONT)
 
     def no_metadata(self, user: str) -> None:
-        """The metadata group loses its majority, while some range keeps its own."""
-        sets = self._replica_sets()
-        pairs = itertools.combinations(self._cluster.status()["meta_voters"], 2)
-        victims = [self._by_id[id_] for id_ in min(pairs, key=lambda pair: sum(set(pair) <= ids for ids in sets))]
+        """The metadata group loses its majority for longer than the lease, and users are served once it is back."""
+        victims = self._two_voters()
         for victim in victims:
             victim.stop()
-        time.sleep(LEASE_SECONDS)
-        self._demand_service(self._others(victims))
+        time.sleep(LEASE_SECONDS + TRAFFIC_SECONDS)
         for victim in victims:
             victim.start()
         self._cluster.await_health()
+        self._demand_service(self._others(victims))
         self._revoke(user)
+
+    def cut_most(self, user: str) -> None:
+        """Two nodes keep the metadata group and take the revocation, while the three others can serve ranges."""
+        few = self._two_voters()
+        self._cut_off(few)
+        self._revoke(user, few)
+        time.sleep(LEASE_SECONDS + TRAFFIC_SECONDS)
+        for node in self._cluster.nodes:
+            node.host.heal()
 
     def hung_log(self, user: str) -> None:
         """The node that takes the revocation has a pipe that nobody reads for its log, and is then killed."""
@@ -132,6 +137,17 @@ class Rounds:
         time.sleep(RELOAD_SECONDS)
         self.record.changes.append(Change(user, "", [], [], start, time.monotonic(), []))
 
+    def _cut_off(self, victims: list[FaultyNode]) -> None:
+        for victim, other in itertools.product(victims, self._others(victims)):
+            victim.host.drop_packets_from(other.host)
+            other.host.drop_packets_from(victim.host)
+
+    def _two_voters(self) -> list[FaultyNode]:
+        """A majority of the metadata group, and of as few ranges as can be."""
+        sets = self._replica_sets()
+        pairs = itertools.combinations(self._cluster.status()["meta_voters"], 2)
+        return [self._by_id[id_] for id_ in min(pairs, key=lambda pair: sum(set(pair) <= ids for ids in sets))]
+
     def _revoke(self, user: str, through: list[FaultyNode] | None = None) -> None:
         self._change(user, [], [], through)
 
@@ -158,4 +174,5 @@ class Rounds:
 
 
 FAULTS = {fault.__name__.replace("_", "-"): fault for fault in (
-    Rounds.plain, Rounds.hung_log, Rounds.freeze, Rounds.cut, Rounds.no_metadata, Rounds.new_authority)}
+    Rounds.plain, Rounds.hung_log, Rounds.freeze, Rounds.cut, Rounds.cut_most, Rounds.no_metadata,
+    Rounds.new_authority)}

@@ -70,7 +70,7 @@ public final class Guard {
         if (!lease.getAsBoolean()) {
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE,
-                    "the node is cut off from most of the cluster, or has had no word of the metadata leader for too long, so it cannot tell whether the user still has its rights");
+                    "the node has had no word of the metadata leader for too long, so it cannot tell whether the user still has its rights");
         }
     }
 

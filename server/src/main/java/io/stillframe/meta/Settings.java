@@ -16,25 +16,21 @@ import java.util.TreeMap;
  * @param borrowed the names of those that only an unfinished or abandoned restore has set. They are in the same row, so
  *     that an operator's value never passes for a restore's
  * @param users the named users, revoked ones included. They reach the nodes as settings do, but no backup holds them
- * @param witnesses sets of nodes. Half of the last set can renew a node's lease on the users' rights. Nodes with older
- *     settings may still go by the earlier ones. Empty until there are users and every node runs 0.7.1
  */
 public record Settings(
         long version,
         SortedMap<String, String> changed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> borrowed,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, User> users,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<Integer>> witnesses) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, User> users) {
     public static final Settings DEFAULTS = new Settings(0, Collections.emptySortedMap());
 
     public Settings {
         borrowed = Objects.requireNonNullElse(borrowed, List.of());
-        witnesses = Objects.requireNonNullElse(witnesses, List.of());
         users = Objects.requireNonNullElse(users, Collections.emptySortedMap());
     }
 
     public Settings(long version, SortedMap<String, String> changed) {
-        this(version, changed, List.of(), Collections.emptySortedMap(), List.of());
+        this(version, changed, List.of(), Collections.emptySortedMap());
     }
 
     public <T> T get(Setting<T> setting) {
@@ -56,11 +52,7 @@ public record Settings(
     public Settings withUser(String name, User user) {
         SortedMap<String, User> next = new TreeMap<>(users);
         next.put(name, user);
-        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), witnesses);
-    }
-
-    public Settings withWitnesses(List<List<Integer>> sets) {
-        return new Settings(version + 1, changed, borrowed, users, sets);
+        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next));
     }
 
     /**
@@ -78,6 +70,6 @@ public record Settings(
     }
 
     private Settings next(SortedMap<String, String> values, List<String> nextBorrowed) {
-        return new Settings(version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users, witnesses);
+        return new Settings(version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users);
     }
 }

@@ -13,9 +13,6 @@ public final class UserCalls {
     /** For how long a node serves named users after it last made sure that it has missed no change of their rights. */
     public static final Duration RIGHTS_LEASE = Duration.ofSeconds(15);
 
-    /** For how long nodes renew each other's leases after the last of them heard from the metadata leader. */
-    public static final Duration RIGHTS_WITHOUT_LEADER = Duration.ofHours(1);
-
     private UserCalls() {}
 
     /** Makes a user, or replaces all its rights. */

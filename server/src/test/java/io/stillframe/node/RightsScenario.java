@@ -100,7 +100,7 @@ public final class RightsScenario {
         Fault fault = simulator.pick(List.of(Fault.values()));
         simulator.count("faults: " + fault);
         nodes.subList(0, victims).forEach(victim -> strike(fault, victim, rest));
-        if (fault == Fault.CUT && 2 * victims >= nodes.size()) {
+        if (fault == Fault.CUT && 2 * victims >= nodes.size() && simulator.chance(0.5)) {
             outgrow(nodes.subList(0, victims), rest);
         }
         runForUpTo(Duration.ofSeconds(6));
@@ -182,9 +182,13 @@ public final class RightsScenario {
         for (TestNode node : cluster.nodes) {
             long graceNanos = changed.unconfirmedNodes().contains(node.id()) ? BOUND.toNanos() : 0;
             for (Key key : KEYS.subList(0, KEYS.size() - kept.size())) {
-                endNanos.merge(new Right(node.address, key), simulator.nowNanos() + graceNanos, Math::min);
+                noteEnd(node, key, graceNanos);
             }
         }
+    }
+
+    private void noteEnd(TestNode node, Key key, long graceNanos) {
+        endNanos.merge(new Right(node.address, key), simulator.nowNanos() + graceNanos, Math::min);
     }
 
     private void startUser() {
@@ -212,6 +216,8 @@ public final class RightsScenario {
                 assertThat(kept)
                         .as("the user's keys, as " + right + " is refused")
                         .doesNotContain(right.key());
+                // The change has been made, whatever its command was told.
+                cluster.nodes.forEach(node -> noteEnd(node, right.key(), BOUND.toNanos()));
             }
             return;
         }

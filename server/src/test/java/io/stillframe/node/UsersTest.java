@@ -130,9 +130,23 @@ class UsersTest {
     }
 
     @Test
-    void usersAreServedWhileOnlyTheMetadataGroupIsDownAlsoAfterARestart() {
+    void withoutTheMetadataGroupRolesAreServedAndUsersWaitForIt() {
         List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
-        others(holders).subList(0, 2).forEach(TestNode::kill);
+        List<TestNode> voters = others(holders).subList(0, 2);
+        voters.forEach(TestNode::kill);
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
+        cluster.result(cluster.newClient(holders.getFirst()).get(annsKey));
+
+        voters.getFirst().start();
+        holders.forEach(this::readAsAnn);
+    }
+
+    @Test
+    void usersAreServedByNodesThatMissOnlyTheMetadataLeaderAlsoAfterARestart() {
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        cut(holders, List.of(cluster.withId(cluster.status().metaLeader())));
         cluster.runFor(UserCalls.RIGHTS_LEASE.multipliedBy(3));
         holders.forEach(this::readAsAnn);
 
@@ -156,24 +170,19 @@ class UsersTest {
     }
 
     @Test
-    void aRevocationThatMostNodesLackFailsAndBindsThemWithinAnHour() {
+    void aRevocationThatMostNodesLackBindsThemWithin15Seconds() {
         List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
         List<TestNode> few = others(holders).subList(0, 2);
         cut(few, others(few));
-        cluster.runFor(Duration.ofSeconds(10));
 
-        assertThatThrownBy(() -> ask(few.getFirst(), new RevokeUser("ann")))
-                .hasMessageContaining("may serve the old rights");
+        var revocation = cluster.send(few.getFirst(), new RevokeUser("ann"));
+        cluster.simulator.await("an answer", Duration.ofMinutes(1), revocation::isDone);
+        cluster.runFor(Duration.ofSeconds(15));
 
-        // Each restarted node takes over what is left of the hour, and no more.
-        for (TestNode node : others(few)) {
-            cluster.runFor(Duration.ofMinutes(19));
-            node.kill();
-            node.start();
-        }
-        cluster.runFor(Duration.ofMinutes(2));
-        readAsAnn(holders.getFirst());
-        cluster.runFor(Duration.ofMinutes(1));
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
+        assertThat(cluster.result(revocation).unconfirmedNodes()).hasSize(3);
+        holders.getFirst().kill();
+        holders.getFirst().start();
         assertAnnGets(ErrorCode.UNAVAILABLE, holders);
     }
 
@@ -207,12 +216,7 @@ class UsersTest {
         cluster.eventually("an answer", revocation::isDone);
         cluster.runFor(UserCalls.RIGHTS_LEASE);
 
-        boolean served = catchThrowable(() -> readAsAnn(holders.getFirst())) == null;
-        boolean warned = revocation.isCompletedExceptionally()
-                && Futures.messageOf(revocation.exceptionNow()).contains("may serve the old rights");
-        assertThat(served && !warned)
-                .as("served after a revocation that did not warn of it")
-                .isFalse();
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
 
         cluster.simulator.network().heal();
         cluster.runFor(Duration.ofSeconds(10));
@@ -223,7 +227,7 @@ class UsersTest {
     }
 
     @Test
-    void removedNodesDoNotHoldUpARevocationThoughTheyWereHalfOfTheWitnesses() {
+    void removedNodesDoNotHoldUpARevocationThoughTheyWereHalfOfTheCluster() {
         cluster = TestCluster.of(6);
         cluster.call(SET_ANN);
         List<Integer> leaving = List.of(4, 5, 6);

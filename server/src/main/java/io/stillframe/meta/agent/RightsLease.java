@@ -1,23 +1,20 @@
 package io.stillframe.meta.agent;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Member;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.meta.calls.Internal;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.runtime.Futures;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Bounds how long a node can serve rights that have been withdrawn. An answer of the metadata leader renews the lease.
- * So do the answers of half of the {@linkplain Settings#witnesses witnesses}, for a while, since a change of rights
- * succeeds only once more than half have saved it. See {@code journal/rights-as-a-lease.md}.
+ * Bounds how long a node can serve rights that have been withdrawn. Only an answer of the metadata leader renews the
+ * lease. A node that cannot reach the leader takes over a voter's settings, with what is left of that voter's lease. See
+ * {@code journal/rights-as-a-lease.md}.
  */
 final class RightsLease {
     private static final long LEASE_NANOS = UserCalls.RIGHTS_LEASE.toNanos();
@@ -34,16 +31,12 @@ final class RightsLease {
     private volatile long endNanos;
     private long nextRoundNanos;
 
-    /** Peers renew the lease no further than this. */
-    private long trustedUntilNanos;
-
     RightsLease(Cluster cluster, Roster roster, AgentConfig.Host host, Consumer<Settings> onNewer) {
         this.cluster = cluster;
         this.roster = roster;
         this.host = host;
         this.onNewer = onNewer;
         endNanos = host.steadyNanos();
-        trustedUntilNanos = endNanos;
         nextRoundNanos = endNanos + ROUND_NANOS;
     }
 
@@ -54,62 +47,39 @@ final class RightsLease {
 
     /** Call it once the leader's answer to a question of that time is in force on this node. */
     void renewFrom(long askedNanos) {
-        trustUntil(askedNanos + UserCalls.RIGHTS_WITHOUT_LEADER.toNanos());
-        extendFrom(askedNanos);
+        extendTo(askedNanos + LEASE_NANOS);
     }
 
     void tick() {
         long nowNanos = host.steadyNanos();
         if (endNanos - nowNanos < LOW_NANOS
                 && nowNanos - nextRoundNanos >= 0
-                && !witnesses().isEmpty()) {
+                && !roster.settings().users().isEmpty()
+                && roster.hasReached(Release.V0_7_1)) {
             nextRoundNanos = nowNanos + ROUND_NANOS;
-            askAll(nowNanos);
+            askVoters(nowNanos);
         }
     }
 
     CompletableFuture<Internal.NewerSettings> answer(Internal.CompareSettings call) {
         Settings own = roster.settings();
-        return host.hasOldDisk()
-                ? Futures.failed(ErrorCode.UNAVAILABLE, "this node has an old disk")
-                : CompletableFuture.completedFuture(new Internal.NewerSettings(
-                        own.version() > call.version() ? own : null, trustedUntilNanos - host.steadyNanos()));
+        return CompletableFuture.completedFuture(
+                new Internal.NewerSettings(own.version() > call.version() ? own : null, endNanos - host.steadyNanos()));
     }
 
-    private void askAll(long askedNanos) {
-        Set<Integer> answered = new HashSet<>();
+    private void askVoters(long askedNanos) {
         var question = new Internal.CompareSettings(roster.settings().version());
-        for (int node : witnesses()) {
-            cluster.call(node, question, PEER_TIMEOUT).thenAccept(newer -> {
+        for (Member voter : roster.metaVoters()) {
+            cluster.call(voter.id(), question, PEER_TIMEOUT).thenAccept(newer -> {
                 if (newer.settings() != null) {
                     onNewer.accept(newer.settings());
                 }
-                trustUntil(askedNanos + newer.trustedNanos());
-                answered.add(node);
-
-                // The newer settings may name other witnesses.
-                List<Integer> witnesses = witnesses();
-                if (!witnesses.isEmpty()
-                        && 2 * witnesses.stream().filter(answered::contains).count() >= witnesses.size()) {
-                    extendFrom(askedNanos);
-                }
+                extendTo(askedNanos + newer.trustedNanos());
             });
         }
     }
 
-    private List<Integer> witnesses() {
-        List<List<Integer>> sets = roster.settings().witnesses();
-        return sets.isEmpty() ? List.of() : sets.getLast();
-    }
-
-    private void trustUntil(long nanos) {
-        if (nanos - trustedUntilNanos > 0) {
-            trustedUntilNanos = nanos;
-        }
-    }
-
-    private void extendFrom(long askedNanos) {
-        long nanos = askedNanos + Math.min(LEASE_NANOS, trustedUntilNanos - askedNanos);
+    private void extendTo(long nanos) {
         if (nanos - endNanos > 0) {
             endNanos = nanos;
         }

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.access.User;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Member;
 import io.stillframe.meta.Settings;
-import io.stillframe.meta.UserCalls;
 import io.stillframe.meta.UserCalls.ListUsers;
 import io.stillframe.meta.UserCalls.RevokeUser;
 import io.stillframe.meta.UserCalls.SetUser;
@@ -18,7 +18,9 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.StillframeException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -33,13 +35,12 @@ final class UserCommands {
     private final Cluster cluster;
     private final Leader leader;
     private final Supplier<CompletableFuture<Void>> askForReports;
-    private final Witnesses witnesses;
+    private final Map<Integer, Long> savedVersions = new HashMap<>();
 
     UserCommands(Cluster cluster, Leader leader, Supplier<CompletableFuture<Void>> askForReports) {
         this.cluster = cluster;
         this.leader = leader;
         this.askForReports = askForReports;
-        witnesses = new Witnesses(cluster, leader);
     }
 
     static void forward(Cluster cluster) {
@@ -49,7 +50,6 @@ final class UserCommands {
     }
 
     void register() {
-        leader.repeat(Fitness.REVIEW_PERIOD, witnesses::review);
         leader.handle(SetUser.class, this::set);
         leader.handle(RevokeUser.class, this::revoke);
         leader.handle(
@@ -58,7 +58,7 @@ final class UserCommands {
     }
 
     void hear(Internal.Report report) {
-        witnesses.hear(report);
+        savedVersions.put(report.node(), report.settingsVersion());
     }
 
     private CompletableFuture<UserChanged> set(SetUser call) {
@@ -89,18 +89,13 @@ final class UserCommands {
     }
 
     private CompletableFuture<UserChanged> spread(long version, int reportsLeft) {
-        List<Integer> unconfirmed = witnesses.lacking(version);
-        boolean binds = witnesses.passOn(version);
-        if (reportsLeft == 0 && !binds) {
-            throw new StillframeException(
-                    ErrorCode.UNKNOWN,
-                    "the change is saved, but the nodes " + unconfirmed
-                            + " have not confirmed it. They may be half of the"
-                            + " cluster as they know it, so they may serve the old rights for up to "
-                            + UserCalls.RIGHTS_WITHOUT_LEADER.toMinutes() + " minutes."
-                            + " Stop those that clients can reach, or repeat the command once they are back");
-        }
-        return (binds && unconfirmed.isEmpty()) || reportsLeft == 0
+        List<Integer> unconfirmed = leader.members.all().stream()
+                .filter(member -> member.state().mayReturn())
+                .map(Member::id)
+                .filter(node -> savedVersions.getOrDefault(node, 0L) < version)
+                .sorted()
+                .toList();
+        return unconfirmed.isEmpty() || reportsLeft == 0
                 ? completedFuture(new UserChanged(unconfirmed))
                 : askForReports.get().thenCompose(_ -> spread(version, reportsLeft - 1));
     }
