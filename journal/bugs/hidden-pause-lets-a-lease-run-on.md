@@ -14,7 +14,7 @@ The same lease let it call a written range quiet, for feeds and continuous backu
 **Fix.** [Followers confirm the lease](../confirmed-reads.md) for each of those answers, and for "now". Nothing cheaper is sure: until a message arrives, a node whose
 pause was hidden is in just the state of one that never paused.
 
-**In a mixed cluster** leaders go by their clocks, as before.
+**In a mixed cluster** leaders of 0.7.0 go by their clocks, as before. Upgraded ones [ask by heartbeats](leader-that-missed-an-upgrades-end-reads-alone.md).
 
 **Tests.** `LeaseTest.aLeaderAnswersNoReadAfterAPauseThatNoClockCounts` and the three after it, and the `pauses` scenario.
 

@@ -202,7 +202,11 @@ final class LoopParts implements Replica.Events {
                 shared.background);
         AbsentRanges absent = new AbsentRanges(services, replicas.replay, tombstones, earlyProbes);
         confirmations = new Confirmations(
-                services.loops().any().strand(), shared.outbox, () -> config.hasReached(Release.V0_7_1));
+                services.loops().any().strand(),
+                loop,
+                shared.outbox,
+                liveness,
+                () -> config.hasReached(Release.V0_7_1));
         inbox = new Inbox(
                 services,
                 replicas,

@@ -2,7 +2,9 @@ package io.stillframe.range.serve;
 
 import io.stillframe.raft.Lease;
 import io.stillframe.raft.Promises;
+import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.Outbox;
+import io.stillframe.range.peer.PeerMessage.Promise;
 import io.stillframe.range.peer.PeerMessage.PromiseAnswer;
 import io.stillframe.range.peer.PeerMessage.PromiseQuery;
 import io.stillframe.range.peer.Peers.Lane;
@@ -22,28 +24,38 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Questions are numbered. A read notes the next number, its <i>round</i>, and needs answers to that or later ones. Only the first
  * range loop and the node's loop change this. See {@code journal/confirmed-reads.md}.
+ *
+ * <p>Releases before 0.7.1 do not know the question. So until the upgrade has ended a heartbeat stands in for it, whose
+ * answer names the same epoch, but stops all range loops at both ends.
  */
 public final class Confirmations {
 
     /** The round of a read that needs none. */
     static final long NO_ROUND = 0;
 
+    /** A question that any heartbeat which left after that time has asked. */
+    private record Beat(long round, long afterNanos) {}
+
+    private final Loop nodesLoop;
     private final Outbox outbox;
+    private final Liveness liveness;
     private final Intake intake;
-    private final BooleanSupplier peersAnswer;
+    private final BooleanSupplier peersKnowQuery;
     private final Map<Integer, Follower> followers = new ConcurrentHashMap<>();
     private List<Wait> waits = new ArrayList<>();
     private volatile long nextRound = NO_ROUND + 1;
 
-    public Confirmations(Loop loop, Outbox outbox, BooleanSupplier peersAnswer) {
+    public Confirmations(Loop loop, Loop nodesLoop, Outbox outbox, Liveness liveness, BooleanSupplier peersKnowQuery) {
+        this.nodesLoop = nodesLoop;
         this.outbox = outbox;
+        this.liveness = liveness;
         this.intake = new Intake(loop);
-        this.peersAnswer = peersAnswer;
+        this.peersKnowQuery = peersKnowQuery;
     }
 
     /** Any thread. */
     public long round() {
-        return peersAnswer.getAsBoolean() ? nextRound : NO_ROUND;
+        return nextRound;
     }
 
     /** Any thread. Whether the view has a lease, and no other leader had been elected when the round was noted. */
@@ -76,6 +88,13 @@ public final class Confirmations {
         Follower follower = followers.get(from);
         if (follower != null && answer.incarnation() == outbox.incarnation) {
             follower.onAnswer(answer);
+        }
+    }
+
+    public void onPromise(int from, Promise promise) {
+        Follower follower = followers.get(from);
+        if (follower != null && promise.incarnation() == outbox.incarnation) {
+            follower.onPromise(promise);
         }
     }
 
@@ -124,6 +143,7 @@ public final class Confirmations {
         private final List<Wait> unanswered = new ArrayList<>();
         private volatile PromiseAnswer last = new PromiseAnswer(0, NO_ROUND, Promises.NO_EPOCH);
         private long askedRound = NO_ROUND;
+        private @Nullable Beat beat;
 
         Follower(int node) {
             this.node = node;
@@ -142,6 +162,14 @@ public final class Confirmations {
             }
         }
 
+        void onPromise(Promise promise) {
+            Beat asked = beat;
+            if (asked != null && promise.sentNanos() - asked.afterNanos() > 0) {
+                beat = null;
+                onAnswer(new PromiseAnswer(promise.incarnation(), asked.round(), promise.epoch()));
+            }
+        }
+
         void askAgain() {
             unanswered.removeIf(wait -> wait.then == null);
             askedRound = NO_ROUND;
@@ -149,11 +177,22 @@ public final class Confirmations {
         }
 
         private void askIfDue() {
-            if (askedRound <= last.round() && !unanswered.isEmpty()) {
-                askedRound = nextRound;
-                nextRound = askedRound + 1;
-                outbox.sendNow(node, Lane.HEARTBEAT, new PromiseQuery(askedRound));
+            if (askedRound > last.round() || unanswered.isEmpty()) {
+                return;
             }
+            if (peersKnowQuery.getAsBoolean()) {
+                outbox.sendNow(node, Lane.HEARTBEAT, new PromiseQuery(beginRound()));
+            } else if (beat == null) {
+                // If this one is lost, the regular heartbeats ask again.
+                beat = new Beat(beginRound(), liveness.lastBeatNanos(node));
+                nodesLoop.execute(() -> liveness.beatNow(node));
+            }
+        }
+
+        private long beginRound() {
+            askedRound = nextRound;
+            nextRound = askedRound + 1;
+            return askedRound;
         }
     }
 }
