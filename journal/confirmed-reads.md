@@ -1,13 +1,13 @@
 # Reads that rest on no clock
 
-A lease is a second by the leader's steady clock. A hypervisor can [hide a pause](bugs/hidden-pause-lets-a-lease-run-on.md) from that clock. Only the last option was built.
+A lease is a second by the leader's steady clock. A hypervisor can [hide a pause](bugs/hidden-pause-lets-a-lease-run-on.md) from that clock. The last option was built.
 
 | Option | Verdict |
 |---|---|
 | Check the wall clock too | It can miss the same pause |
 | Log an entry for reads | A sync for each, and full disks would stop them |
 | An empty append for each range, as Raft's read index has | Reads of 200 ranges on a node share nothing |
-| Send heartbeats back to back | Needs no new message, but each stops all range loops and carries the readings of time |
+| Send heartbeats back to back | Needs no new message, but each stops all range loops and carries the readings of time. Used only [during an upgrade](bugs/leader-that-missed-an-upgrades-end-reads-alone.md) |
 | **Ask each follower's node for the epoch of its promise** | Built |
 
 ## Why it is right
@@ -24,7 +24,7 @@ read afterwards, so a waiting read holds no value.
 | That a range was quiet, or a transaction aborted | Yes |
 | A read as of a sealed timestamp, and an export | No. It is the same under any leader |
 | The look-up for a watched key | No. Its write is logged afterwards |
-| What the metadata leader says from memory, such as `status` and lists | No. It can be stale for a second after such a pause |
+| What the metadata leader says, such as `status`, lists and its answer to a report | Yes, except routes, which are hints |
 
 ## Cost
 

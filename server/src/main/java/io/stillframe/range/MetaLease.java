@@ -25,8 +25,11 @@ public interface MetaLease {
      */
     CompletableFuture<Void> commit(Map<String, byte @Nullable []> rows);
 
-    /** Whether no other node can have become leader by now. */
+    /** Whether no other node can have become leader by now, if this node's steady clock has missed no pause. */
     boolean isHeld();
+
+    /** Gives true if followers confirm that no other node had become leader when this was called. It trusts no clock. */
+    CompletableFuture<Boolean> confirm();
 
     /** Completes when the term ends. */
     CompletableFuture<Void> ended();

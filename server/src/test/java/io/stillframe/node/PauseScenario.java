@@ -3,7 +3,9 @@ package io.stillframe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.UserCalls;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -14,12 +16,15 @@ import io.stillframe.range.Ranges;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Machines are paused, and their steady clocks do not count it, while transactions raise the same count in several ranges.
- * No node may show less than was acknowledged, or call a range quiet that was written. No transaction may be cut.
+ * No node may show less than was acknowledged, or fewer users than were listed, or call a range quiet that was written. No
+ * transaction may be cut. In some seeds one node holds an upgrade back.
  */
 public final class PauseScenario {
 
@@ -29,6 +34,7 @@ public final class PauseScenario {
 
     private final Simulator simulator;
     private final TestCluster cluster;
+    private final Set<String> users = new TreeSet<>();
     private @Nullable TestNode paused;
     private long acknowledged;
     private long lastStamp;
@@ -55,8 +61,13 @@ public final class PauseScenario {
 
     private void form() {
         for (int left = simulator.pick(List.of(3, 3, 5)); left > 0; left--) {
-            cluster.add("").start();
+            cluster.add("");
         }
+        if (simulator.chance(0.3)) {
+            simulator.count("unfinished upgrades");
+            simulator.pick(cluster.nodes).release = Release.V0_7_0;
+        }
+        cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());
         cluster.awaitServing();
@@ -73,9 +84,11 @@ public final class PauseScenario {
                 .forEach(peer -> simulator.network().block(peer.machine, node.machine));
         paused = node;
         node.freezeUnseen(Duration.ofNanos(nanos));
+        simulator.after(nanos * 2 / 3, this::addUser);
         cluster.runFor(Duration.ofNanos(nanos));
         paused = null;
         probe(node);
+        probeUsers(node);
         cluster.runFor(Duration.ofMillis(1200));
         simulator.network().heal();
         cluster.runFor(Duration.ofSeconds(simulator.pick(List.of(1, 6))));
@@ -92,6 +105,23 @@ public final class PauseScenario {
                 lastStamp = written.timestamp();
             }
             simulator.after(simulator.between(Duration.ofMillis(1), Duration.ofMillis(200)), this::count);
+        });
+    }
+
+    private void addUser() {
+        String name = "user" + simulator.nowNanos();
+        TestNode awake = simulator.pick(
+                cluster.nodes.stream().filter(node -> node != paused).toList());
+        cluster.send(awake, new UserCalls.SetUser(name, List.of(), List.of(), true));
+        simulator.after(Duration.ofMillis(200).toNanos(), () -> probeUsers(awake));
+    }
+
+    private void probeUsers(TestNode node) {
+        List<String> least = List.copyOf(users);
+        cluster.send(node, new UserCalls.ListUsers()).thenAccept(list -> {
+            simulator.count("lists answered");
+            require(list.users().keySet().containsAll(least), "A list of users was stale");
+            users.addAll(list.users().keySet());
         });
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.access.User;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.client.AsyncClient;
@@ -17,14 +18,21 @@ import io.stillframe.meta.UserCalls.RevokeUser;
 import io.stillframe.meta.UserCalls.SetUser;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.rpc.RpcCaller;
+import io.stillframe.rpc.RpcConnection;
+import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimProcess;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -157,7 +165,19 @@ class UsersTest {
     }
 
     @Test
-    void withoutAMetadataLeaderARevocationIsLearntFromAPeer() {
+    void aNodeThatMissesOnlyTheMetadataLeaderLearnsOfARevocationThroughAVoter() {
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        TestNode leader = cluster.withId(cluster.status().metaLeader());
+        cut(holders, List.of(leader));
+        ask(leader, new RevokeUser("ann"));
+
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+
+        assertAnnGets(ErrorCode.NOPERM, holders);
+    }
+
+    @Test
+    void aRevocationBindsThoseThatMissedItThoughTheMetadataGroupThenFails() {
         List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
         cut(holders, others(holders));
         ask(others(holders).getFirst(), new RevokeUser("ann"));
@@ -166,6 +186,8 @@ class UsersTest {
 
         cluster.runFor(UserCalls.RIGHTS_LEASE);
 
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
+        others(holders).getFirst().start();
         assertAnnGets(ErrorCode.NOPERM, holders);
     }
 
@@ -197,6 +219,63 @@ class UsersTest {
         cluster.runFor(Duration.ofNanos(wakeNanos - cluster.simulator.nowNanos()));
 
         assertAnnGets(ErrorCode.UNAVAILABLE, holders);
+    }
+
+    @Test
+    void aFormerLeaderWhoseClockMissedAPauseRenewsNobodysRights() {
+        List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
+        revokeAnnInAHiddenPauseOfTheLeader(holders);
+
+        for (int i = 0; i < 5; i++) {
+            cluster.runFor(Duration.ofMillis(900));
+            holders.forEach(node -> assertThat(admitsAnn(node)).isFalse());
+        }
+        assertAnnGets(ErrorCode.UNAVAILABLE, holders);
+    }
+
+    @Test
+    void aNodeWhoseOwnClockMissedAPauseRefusesARevokedUser() {
+        TestNode former = revokeAnnInAHiddenPauseOfTheLeader(leaveAnnsRangeToTwoOfFive());
+
+        boolean admitted = admitsAnn(former);
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+        assertThat(admitsAnn(former)).isFalse();
+        KnownIssue.expectedToFail(
+                "admitted on waking",
+                () -> assertThat(admitted).as("admitted on waking").isFalse());
+    }
+
+    /** Returns the former leader as it wakes. It reaches only the holders, and they only it. */
+    private TestNode revokeAnnInAHiddenPauseOfTheLeader(List<TestNode> holders) {
+        TestNode former = cluster.withId(cluster.status().metaLeader());
+        List<TestNode> voters =
+                others(holders).stream().filter(node -> node != former).toList();
+        cut(voters, others(voters));
+        Duration pause = Duration.ofMinutes(1);
+        former.freezeUnseen(pause);
+        long wakeNanos = cluster.simulator.nowNanos() + pause.toNanos();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(ask(voters.getFirst(), new RevokeUser("ann")).unconfirmedNodes())
+                .hasSize(3);
+        cluster.runFor(Duration.ofNanos(wakeNanos - cluster.simulator.nowNanos()));
+        return former;
+    }
+
+    /** Asks once, and only this node. One that redirects a request has admitted it. */
+    private boolean admitsAnn(TestNode node) {
+        SimProcess user = cluster.simulator
+                .newMachine("ann" + cluster.simulator.nowNanos())
+                .start();
+        Environment asAnn = TestNode.withNetwork(user, new UserNetwork(user.network(), "ann", true));
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        Loop loop = user.newLoop("ann");
+        RpcCaller caller = new RpcCaller(asAnn, loop, Self.CLIENT);
+        loop.execute(() -> {
+            RpcConnection connection = caller.connection(node.address);
+            connection.onNextChange(
+                    () -> connection.send(new Request.Get(List.of(annsKey), Request.LATEST), answer::complete));
+        });
+        return !(cluster.result(answer) instanceof Response.Failure);
     }
 
     @Test

@@ -87,7 +87,8 @@ public final class Agent implements Cluster, AutoCloseable {
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
         link = new LeaderLink(this, roster, () -> leader, config.random());
         reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
-        rightsLease = new RightsLease(this, roster, config.host(), heard -> changeRoster(() -> roster.update(heard)));
+        rightsLease =
+                new RightsLease(this, roster, link, config.host(), heard -> changeRoster(() -> roster.update(heard)));
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
         new LostNodes(this, config).register();
@@ -369,7 +370,7 @@ public final class Agent implements Cluster, AutoCloseable {
             }
             return CompletableFuture.completedFuture(new Internal.Heard(survey.heardThrough(report)));
         });
-        handle(Internal.CompareSettings.class, Role.NODE, rightsLease::answer);
+        handle(Internal.CompareSettings.class, Role.NODE, rightsLease::passOn);
         handle(Internal.Introduce.class, Role.NODE, call -> {
             roster.hint(call.member());
             return CompletableFuture.completedFuture(new Call.Ok());

@@ -7,18 +7,20 @@ import io.stillframe.meta.Roster;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
  * Bounds how long a node can serve rights that have been withdrawn. Only an answer of the metadata leader renews the
- * lease. A node that cannot reach the leader takes over a voter's settings, with what is left of that voter's lease. See
+ * lease. A node that cannot reach the leader asks it through the voters, so no lease rests on another node's clock. See
  * {@code journal/rights-as-a-lease.md}.
  */
 final class RightsLease {
     private static final long LEASE_NANOS = UserCalls.RIGHTS_LEASE.toNanos();
-    /** The peers are asked once less than this is left. */
+    /** The voters are asked once less than this is left. */
     private static final long LOW_NANOS = LEASE_NANOS * 2 / 3;
 
     private static final long ROUND_NANOS = Duration.ofSeconds(2).toNanos();
@@ -26,14 +28,16 @@ final class RightsLease {
 
     private final Cluster cluster;
     private final Roster roster;
+    private final LeaderLink link;
     private final AgentConfig.Host host;
     private final Consumer<Settings> onNewer;
     private volatile long endNanos;
     private long nextRoundNanos;
 
-    RightsLease(Cluster cluster, Roster roster, AgentConfig.Host host, Consumer<Settings> onNewer) {
+    RightsLease(Cluster cluster, Roster roster, LeaderLink link, AgentConfig.Host host, Consumer<Settings> onNewer) {
         this.cluster = cluster;
         this.roster = roster;
+        this.link = link;
         this.host = host;
         this.onNewer = onNewer;
         endNanos = host.steadyNanos();
@@ -47,7 +51,9 @@ final class RightsLease {
 
     /** Call it once the leader's answer to a question of that time is in force on this node. */
     void renewFrom(long askedNanos) {
-        extendTo(askedNanos + LEASE_NANOS);
+        if (askedNanos + LEASE_NANOS - endNanos > 0) {
+            endNanos = askedNanos + LEASE_NANOS;
+        }
     }
 
     void tick() {
@@ -61,10 +67,11 @@ final class RightsLease {
         }
     }
 
-    CompletableFuture<Internal.NewerSettings> answer(Internal.CompareSettings call) {
-        Settings own = roster.settings();
-        return CompletableFuture.completedFuture(
-                new Internal.NewerSettings(own.version() > call.version() ? own : null, endNanos - host.steadyNanos()));
+    /** Questions do not wait for a leader, since every node asks while there is none. */
+    CompletableFuture<Internal.NewerSettings> passOn(Internal.CompareSettings call) {
+        return link.hasLeader()
+                ? link.call(call, PEER_TIMEOUT)
+                : Futures.failed(ErrorCode.UNAVAILABLE, "this node knows of no metadata leader");
     }
 
     private void askVoters(long askedNanos) {
@@ -74,14 +81,8 @@ final class RightsLease {
                 if (newer.settings() != null) {
                     onNewer.accept(newer.settings());
                 }
-                extendTo(askedNanos + newer.trustedNanos());
+                renewFrom(askedNanos);
             });
-        }
-    }
-
-    private void extendTo(long nanos) {
-        if (nanos - endNanos > 0) {
-            endNanos = nanos;
         }
     }
 }

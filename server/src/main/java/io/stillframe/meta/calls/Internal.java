@@ -81,11 +81,10 @@ public final class Internal {
         }
     }
 
-    /** Asks a peer for its settings, if they are newer than this version. Since 0.7.1. */
+    /** Asks a peer to get the leader's settings, if they are newer than this version. Since 0.7.1. */
     public record CompareSettings(long version) implements Call<NewerSettings> {}
 
-    /** The peer's settings may be served for {@code trustedNanos} more without word of a metadata leader. */
-    public record NewerSettings(@Nullable Settings settings, long trustedNanos) {}
+    public record NewerSettings(@Nullable Settings settings) {}
 
     /** Gives the address of a member that may have joined while the receiver was away. */
     public record Introduce(Member member) implements Call<Call.Ok> {}

@@ -123,20 +123,46 @@ public final class Leader {
         jobsLoop.execute(() -> jobs.start(clock));
     }
 
-    /** Fails with NOT_HERE if the term is over before the answer is durable, so that the caller asks the next leader. */
+    /**
+     * Fails with NOT_HERE if the term is over before the answer is durable, or followers do not confirm it, so that the
+     * caller asks the next leader.
+     */
     public <R> CompletableFuture<R> answer(Call<R> call) {
-        if (call instanceof Locate && isLeading()) {
-            // A route is only a hint, and a request may be waiting for it, so it waits for no commit.
-            return handlers.answer(call);
-        }
+        // A route is only a hint, and a request may be waiting for it, so it waits for no commit and no follower.
+        return call instanceof Locate && isLeading() ? handlers.answer(call) : onceConfirmed(decide(call));
+    }
+
+    public CompletableFuture<Internal.LeaderAnswer> answerWrapped(Internal.AskLeader request) {
+        return wrap(
+                handlers.has(request.kind())
+                        ? answer(handlers.unwrap(request))
+                        : onceConfirmed(decideForJobs(request)));
+    }
+
+    /** For the work within a call, whose own answer is confirmed. */
+    CompletableFuture<Internal.LeaderAnswer> carryOut(Internal.AskLeader request) {
+        return wrap(handlers.has(request.kind()) ? decide(handlers.unwrap(request)) : decideForJobs(request));
+    }
+
+    <R> CompletableFuture<R> decide(Call<R> call) {
         return whileLeading(() ->
                 handlers.has(call) ? rows.onceSettled(handlers.answer(call)) : onJobsLoop(() -> jobs.answer(call)));
     }
 
-    public CompletableFuture<Internal.LeaderAnswer> answerWrapped(Internal.AskLeader request) {
-        CompletableFuture<?> answer = handlers.has(request.kind())
-                ? answer(handlers.unwrap(request))
-                : whileLeading(() -> onJobsLoop(() -> jobs.answer(jobs.unwrap(request))));
+    private CompletableFuture<?> decideForJobs(Internal.AskLeader request) {
+        return whileLeading(() -> onJobsLoop(() -> jobs.answer(jobs.unwrap(request))));
+    }
+
+    /** After a pause that its clock has missed, a former leader still seems to hold the lease. Refusals wait too. */
+    private <R> CompletableFuture<R> onceConfirmed(CompletableFuture<R> answer) {
+        return Futures.on(loop, lease.confirm()).thenCompose(upheld -> upheld ? answer : notLeading());
+    }
+
+    private static <R> CompletableFuture<R> notLeading() {
+        return Futures.failed(ErrorCode.NOT_HERE, "this node no longer leads the metadata group");
+    }
+
+    private static CompletableFuture<Internal.LeaderAnswer> wrap(CompletableFuture<?> answer) {
         return answer.handle((reply, failure) -> failure == null
                 ? new Internal.LeaderAnswer(new POJONode(reply), null)
                 : new Internal.LeaderAnswer(new TextNode(Futures.messageOf(failure)), Futures.codeOf(failure)));
@@ -144,7 +170,7 @@ public final class Leader {
 
     private <R> CompletableFuture<R> whileLeading(Supplier<CompletableFuture<R>> answering) {
         if (!isLeading()) {
-            return Futures.failed(ErrorCode.NOT_HERE, "this node no longer leads the metadata group");
+            return notLeading();
         }
         return answering
                 .get()

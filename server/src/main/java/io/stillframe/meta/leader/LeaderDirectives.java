@@ -54,7 +54,7 @@ public final class LeaderDirectives {
     /** Fails only if this node stops leading, which leaves the work to be taken up again. */
     private CompletableFuture<Outcome> run(RunOnce attempt, boolean resumed) {
         return (resumed ? CompletableFuture.allOf() : checkFirstRun(attempt))
-                .thenCompose(_ -> leader.answerWrapped(new Internal.AskLeader(attempt.kind(), attempt.call())))
+                .thenCompose(_ -> leader.carryOut(new Internal.AskLeader(attempt.kind(), attempt.call())))
                 .handle((answer, failure) -> failure == null
                         ? new Outcome(answer.reply(), answer.refusal())
                         : Outcome.refused(Futures.codeOf(failure), Futures.messageOf(failure)))
@@ -66,7 +66,7 @@ public final class LeaderDirectives {
     private CompletableFuture<Void> checkFirstRun(RunOnce attempt) {
         return attempt.kind().equals(Admin.MergeRanges.class.getSimpleName())
                 ? LeaderCalls.requireBoundary(
-                        Json.MAPPER.convertValue(attempt.call(), Admin.MergeRanges.class), leader::answer)
+                        Json.MAPPER.convertValue(attempt.call(), Admin.MergeRanges.class), leader::decide)
                 : CompletableFuture.allOf();
     }
 }

@@ -52,6 +52,10 @@ final class UserCommands {
     void register() {
         leader.handle(SetUser.class, this::set);
         leader.handle(RevokeUser.class, this::revoke);
+        leader.handle(Internal.CompareSettings.class, call -> {
+            Settings current = leader.settings();
+            return completedFuture(new Internal.NewerSettings(current.version() > call.version() ? current : null));
+        });
         leader.handle(
                 ListUsers.class,
                 _ -> completedFuture(new Users(leader.settings().users())));

@@ -272,7 +272,7 @@ final class LoopParts implements Replica.Events {
     public void onServing(Replica replica, Leadership leadership) {
         node.listener().onRangeChanged(replica.id);
         if (replica.id == RangeDescriptor.META_ID) {
-            MetaTerm.begin(node, shared.store, shared.background, replica, leadership);
+            MetaTerm.begin(node, shared.store, shared.background, confirmations, replica, leadership);
         }
         merges.resume(replica);
     }

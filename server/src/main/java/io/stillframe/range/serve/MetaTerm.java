@@ -31,6 +31,7 @@ public final class MetaTerm implements MetaLease, Waiter {
     private final LocalNode node;
     private final Store store;
     private final Executor background;
+    private final Confirmations confirmations;
     private final Replica replica;
     private final Leadership leadership;
     private final SortedMap<String, byte[]> initialRows;
@@ -41,22 +42,30 @@ public final class MetaTerm implements MetaLease, Waiter {
             LocalNode node,
             Store store,
             Executor background,
+            Confirmations confirmations,
             Replica replica,
             Leadership leadership,
             SortedMap<String, byte[]> initialRows) {
         this.node = node;
         this.store = store;
         this.background = background;
+        this.confirmations = confirmations;
         this.replica = replica;
         this.leadership = leadership;
         this.initialRows = initialRows;
     }
 
     /** Reads the rows, which nobody else can change while this node leads, and then announces the term. */
-    public static void begin(LocalNode node, Store store, Executor background, Replica replica, Leadership leadership) {
+    public static void begin(
+            LocalNode node,
+            Store store,
+            Executor background,
+            Confirmations confirmations,
+            Replica replica,
+            Leadership leadership) {
         node.offLoop(background, () -> readRows(store), rows -> {
             if (!replica.isGone() && replica.raft.leadership() == leadership) {
-                MetaTerm term = new MetaTerm(node, store, background, replica, leadership, rows);
+                MetaTerm term = new MetaTerm(node, store, background, confirmations, replica, leadership, rows);
                 replica.await(term, WHOLE_TERM);
                 node.listener().onMetaLease(term);
             }
@@ -108,6 +117,16 @@ public final class MetaTerm implements MetaLease, Waiter {
     public boolean isHeld() {
         ReplicaView view = replica.view();
         return view.term() == term() && view.holdsLease();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirm() {
+        long round = confirmations.round();
+        ReplicaView view = replica.view();
+        CompletableFuture<Boolean> upheld = new CompletableFuture<>();
+        confirmations.await(
+                view, round, () -> upheld.complete(view.term() == term() && confirmations.uphold(view, round)));
+        return upheld;
     }
 
     @Override

@@ -37,6 +37,11 @@ record MemoryLease(SortedMap<String, byte[]> stored) implements MetaLease {
     }
 
     @Override
+    public CompletableFuture<Boolean> confirm() {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
     public CompletableFuture<Void> ended() {
         return new CompletableFuture<>();
     }
