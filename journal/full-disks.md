@@ -9,7 +9,8 @@ was a threshold at which clients were refused; nothing else that writes ever loo
 | Writer | Could take | Now |
 |---|---|---|
 | Clients, through this node's leases | Anything | Refused below the reserve, as before |
-| Clients, through other nodes' leases | Anything. A full follower went on appending until it crashed | `LogRoom`: unflushed entries may be a quarter of what is spare. Beyond that the follower falls behind |
+| Clients, through other nodes' leases | Anything. A full follower went on appending until it crashed | `LogRoom`: entries that no measurement has seen in the store may be a quarter of what is spare. Beyond that the follower falls behind |
+| Deletes | Anything | [Paced, and refused a little above the floor](bugs/mass-deletes-fill-the-disk.md) |
 | Merges | A segment of each input, 512 MiB, plus three seconds of output before files are deleted | `DiskRoom`: half of what is spare, and only as many inputs as fit |
 | Garbage collection | The same | Fewer inputs, but it is never stopped: it is the way out |
 | The log | 1 GiB, whatever the disk | At most a quarter of the disk |

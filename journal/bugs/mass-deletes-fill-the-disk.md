@@ -1,14 +1,31 @@
-# Mass deletes fill the disk
+# Mass deletes filled the disk that they were to free
 
-**Open.**
+**Found by** following a lead, on a real node.
 
-**Found by** reading, and then shown on a real process.
+**How it showed.** A lone node's disk of 512 MiB was filled with keys of 1,000 bytes until it refused writes. All keys were then deleted, and the retention was cut.
+In two runs of two the disk filled to the last byte, and the node exited.
 
-**How it showed.** A lone node on a disk of 512 MiB took deletes until the disk was full, and exited, in two runs of two.
+A delete is a row until it is collected. Three things let those rows take the room that collecting them needs.
 
-**Cause.** Deletes are admitted below the floor of free space, but each takes space until garbage collection runs.
+| Cause | Fix | Test in `DiskSpaceTest` |
+|---|---|---|
+| Leaders logged deletes at any rate until a measurement found the floor reached | A delete waits for room in the log like any other write | `aBurstOfDeletesFillsNoDisk`, with three small disks |
+| A follower could take a quarter of its spare room after each flush, however many flushes came between two measurements. Puts filled it the same way | What it has flushed counts until a measurement has seen it, as on a leader | The same, with one small disk |
+| Deletes were admitted down to the floor, so each step of collection let more in | They are refused halfway between the reserve and the floor, or at 192 MiB if that is less | `deletesLeaveMoreThanTheFloorForCollectingThem` |
 
-**An attempt.** Pacing deletes like other writes, and refusing them earlier, passed one real run. A test of a burst still failed with one small disk beside
-two large ones, probably since that node was a follower. The change was left out, so it cost nothing.
+The last fix alone would strand a disk that has only live keys and is just above its floor. So a leader that has refused a delete gives up its ballast, and the next try goes through
+(`aLeaderGivesUpItsBallastForDeletesAndNotForOtherWrites`).
 
-**Tests.** None.
+**On real nodes,** with eight pipelining clients and a kill at the fullest point, once each: the lone node deleted all keys, kept at least 14 MiB free, and took writes again.
+A disk of 512 MiB beside two of 3 GiB kept at least 34 MiB. Disks under 512 MiB were not tried, and what they keep may be less than a step of collection needs.
+
+| Option | Why not |
+|---|---|
+| Change only the leader | The first attempt. A small follower beside two large disks still filled |
+| Keep all of the ballast's room from the log | After another program has filled the disk, the metadata group could not raise the GC threshold. Reasoned |
+| Drop the ballast whenever there is no room for deletes | Every full follower would spend it on other leaders' entries. Reasoned |
+
+**In a mixed cluster** each upgraded node guards its own disk. No message is new, and entries are applied as before.
+
+**Cost.** Deletes are refused up to 128 MiB sooner. A node with no ballast left and no history to collect needs that much freed by hand. With under 16 GiB to spare,
+deletes are paced by flushes and measurements. A follower takes a quarter of its spare room in about a second at most, so a nearly full one falls behind sooner.

@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file that only holds space. A node keeps its own writes off the last of its disk, but other programs do not, and a
- * node cannot even start without writing. So it deletes this file when the disk has no room left, and makes it again
- * once there is plenty.
+ * node cannot even start without writing. So it deletes this file when the disk has no room left, or none for
+ * deletes, and makes it again once there is plenty.
  */
 final class Ballast {
     private static final Logger LOG = LoggerFactory.getLogger(Ballast.class);
@@ -49,7 +49,7 @@ final class Ballast {
         }
     }
 
-    private void drop() throws IOException {
+    synchronized void drop() throws IOException {
         made = false;
         if (Files.deleteIfExists(file)) {
             LOG.warn("The disk is full, so the node has deleted {} to make room for its own upkeep", file);

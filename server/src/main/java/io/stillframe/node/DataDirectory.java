@@ -190,6 +190,11 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
         return use();
     }
 
+    @Override
+    public void dropBallast() throws IOException {
+        ballast.drop();
+    }
+
     DiskUse use() throws IOException {
         ballast.adjustTo(measure().less(headroomBytes));
         return measure().less(headroomBytes);

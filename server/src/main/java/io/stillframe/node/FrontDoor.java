@@ -19,6 +19,7 @@ import io.stillframe.runtime.LoopThread;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class FrontDoor {
     private final Governor governor;
     private final Consumer<WriteTrace> onWrite;
     private final Recorder writeMicros = new Recorder(2);
+    private final AtomicBoolean refusedDelete = new AtomicBoolean();
     private volatile DiskUse disk = DiskUse.UNKNOWN;
     private volatile long writeP99Micros;
 
@@ -78,6 +80,11 @@ final class FrontDoor {
 
     void setDisk(DiskUse use) {
         disk = use;
+    }
+
+    /** Any thread. Whether a delete has been refused since the last call, and no other node could have taken it. */
+    boolean takeRefusedDelete() {
+        return refusedDelete.getAndSet(false);
     }
 
     /** Of the last whole window. */
@@ -125,6 +132,13 @@ final class FrontDoor {
         if (!hopeless && !disk.full()) {
             return null;
         }
+        if (hopeless && !addsData(request)) {
+            refusedDelete.set(true);
+            return new Response.Failure(
+                    ErrorCode.DISK_FULL,
+                    "the disk of node " + nodeId
+                            + " is full, and deletes need room too; try again, lower history.retention or free some space");
+        }
         int named = disk.full() ? nodeId : full.getFirst();
         return new Response.Failure(
                 hopeless && isWrite(request) ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
@@ -132,14 +146,14 @@ final class FrontDoor {
     }
 
     /**
-     * Deletes go through for as long as the log can take them, since they are how space comes back. So do the old values
+     * Deletes go through for longer than other writes, since they are how space comes back. So do the old values
      * that a restore puts back, since its keys stay closed until then.
      */
     private boolean takesSpace(Request request) {
         if (request instanceof Request.Load load && FenceToken.undoes(load.job()) && disk.spareBytes() > 0) {
             return false;
         }
-        return addsData(request) || (isWrite(request) && disk.spareBytes() <= 0);
+        return addsData(request) || (isWrite(request) && !disk.takesDeletes());
     }
 
     private static boolean isWrite(Request request) {

@@ -51,4 +51,7 @@ public interface NodeDisk {
 
     /** Counts as used the bytes that the store may take at any moment. */
     DiskUse use(long headroomBytes) throws IOException;
+
+    /** Frees the space that the {@link Ballast} holds, if any. */
+    void dropBallast() throws IOException;
 }

@@ -26,6 +26,7 @@ import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -289,10 +290,16 @@ final class Services implements AgentConfig.Host {
     private void checkDisk() {
         if (!checkingDisk) {
             checkingDisk = true;
-            files.run(() -> config.disk().use(replicas.store().headroomBytes()))
-                    .thenAccept(this::onDiskUse)
-                    .whenComplete((_, _) -> checkingDisk = false);
+            files.run(this::measureDisk).thenAccept(this::onDiskUse).whenComplete((_, _) -> checkingDisk = false);
         }
+    }
+
+    private DiskUse measureDisk() throws IOException {
+        if (frontDoor.takeRefusedDelete()) {
+            // There may be no history to collect, and then only deletes can make room.
+            config.disk().dropBallast();
+        }
+        return config.disk().use(replicas.store().headroomBytes());
     }
 
     private void onDiskUse(DiskUse measured) {

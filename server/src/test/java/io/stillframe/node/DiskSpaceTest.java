@@ -1,20 +1,30 @@
 package io.stillframe.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.meta.DiskUse;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.SimDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskSpaceTest {
+    private static final DiskUse JUST_ABOVE_THE_FLOOR = SimDisk.FULL.less(SimDisk.FULL.spareBytes() - (16 << 20));
+
     private final TestCluster cluster = TestCluster.of(3);
 
     @ParameterizedTest
@@ -127,6 +137,70 @@ class DiskSpaceTest {
         assertThat(cluster.get("k")).isEqualTo("v");
         assertThatThrownBy(() -> cluster.result(cluster.client().delete(Key.of("k"))))
                 .hasMessageContaining("is full");
+    }
+
+    @Test
+    void deletesLeaveMoreThanTheFloorForCollectingThem() {
+        fill(cluster.nodes, JUST_ABOVE_THE_FLOOR);
+
+        assertThatThrownBy(() -> cluster.result(cluster.client().delete(Key.of("k"))))
+                .hasMessageContaining("deletes need room too");
+    }
+
+    @Test
+    void aLeaderGivesUpItsBallastForDeletesAndNotForOtherWrites() {
+        cluster.put("k", "v");
+        cluster.nodes.forEach(node -> node.disk.ballastBytes = 256 << 20);
+        fill(cluster.nodes, JUST_ABOVE_THE_FLOOR);
+        assertThatThrownBy(() -> cluster.put("k", "more")).hasMessageContaining("is full");
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.nodes).allMatch(node -> node.disk.ballastBytes > 0);
+
+        cluster.client().delete(Key.of("k"));
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.result(cluster.client().delete(Key.of("k")));
+
+        assertThat(cluster.result(cluster.client().get(Key.of("k"))).isLive()).isFalse();
+        assertThat(cluster.nodes)
+                .filteredOn(node -> node.disk.ballastBytes == 0)
+                .hasSize(1);
+    }
+
+    /** Node 3 leads at first. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "2", "3", "1 2 3"})
+    void aBurstOfDeletesFillsNoDisk(String smallNodes) {
+        cluster.set("placement.balance", "off");
+        cluster.place(Key.of("k"), List.of(1, 2, 3));
+        List<SimDisk> small = Stream.of(smallNodes.split(" "))
+                .map(id -> cluster.withId(Integer.parseInt(id)).disk)
+                .toList();
+        small.forEach(disk -> disk.capacityBytes = 16 << 20);
+        cluster.runFor(Duration.ofSeconds(5));
+        Random random = new Random(1);
+        List<CompletableFuture<?>> deletes = new ArrayList<>();
+
+        for (int step = 0; step < 600; step++) {
+            for (int write = 0; step < 20 && write < 128; write++) {
+                deletes.add(cluster.client().write(deletesOfLongKeys(random)));
+            }
+            cluster.runFor(Duration.ofMillis(25));
+            assertThat(small)
+                    .allSatisfy(disk -> assertThat(disk.use().freeBytes()).isPositive());
+        }
+
+        assertThat(deletes).anyMatch(delete -> delete.state() == Future.State.SUCCESS);
+    }
+
+    private static Write deletesOfLongKeys(Random random) {
+        List<Step> steps = new ArrayList<>();
+        for (int step = 0; step < 10; step++) {
+            byte[] key = new byte[1000];
+            random.nextBytes(key);
+            System.arraycopy("{a}".getBytes(UTF_8), 0, key, 0, 3);
+            steps.add(Step.delete(Key.of(key)));
+        }
+        return new Write(List.of(), steps, false);
     }
 
     private void fill(List<TestNode> nodes, DiskUse use) {

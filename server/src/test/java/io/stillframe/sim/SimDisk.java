@@ -36,6 +36,9 @@ public final class SimDisk implements NodeDisk {
     /** If it is set, the disk has this size, and what is free follows from the files of the log and the store. */
     public long capacityBytes;
 
+    /** What {@link #use} gains when the node drops its ballast. */
+    public long ballastBytes;
+
     private final WalOptions logOptions;
     private final UnaryOperator<Store> wrapStore;
     private final Map<Item, byte[]> items = new EnumMap<>(Item.class);
@@ -210,6 +213,12 @@ public final class SimDisk implements NodeDisk {
     @Override
     public DiskUse use(long headroomBytes) {
         return use().less(headroomBytes);
+    }
+
+    @Override
+    public void dropBallast() {
+        use = use.less(-ballastBytes);
+        ballastBytes = 0;
     }
 
     public DiskUse use() {

@@ -83,13 +83,13 @@ public final class LogRoom {
 
     /** Any thread. Whether a leader may log the write now. Its own size is not added to the others', so a large one cannot starve. */
     public boolean admits(WriteCost cost) {
-        if (!cost.addsValues() || (cost.rewrittenBytes() == 0 && isAmple())) {
+        if (!cost.addsVersions() || (cost.rewrittenBytes() == 0 && isAmple())) {
             return true;
         }
         // Promises are for the worst case. A few hundred new lifetimes of tiny values must not hold up other writes.
         long promised = cost.rewrittenBytes() == 0 ? 0 : promisedBytes.get();
         return cost.rewrittenBytes() <= Math.max(0, spareForRewrites())
-                && promised + written().bytes() - measured.bytes() < unflushedBytesMax();
+                && promised + unmeasuredBytes() < unflushedBytesMax();
     }
 
     /** Any thread. Keeps room for a write that is being logged, until it is {@linkplain #release released}. */
@@ -188,11 +188,16 @@ public final class LogRoom {
      * leave at least as much room as they take.
      */
     public boolean turnsAway(RaftMessage.Append append, RaftLog log, boolean stalled) {
-        return (written().bytes() - flushed.bytes() >= unflushedBytesMax() || (stalled && stalledBytes > spareBytes))
+        return (unmeasuredBytes() >= unflushedBytesMax() || (stalled && stalledBytes > spareBytes))
                 && (append.previousIndex() > log.lastIndex()
                         || append.entries().stream()
                                 .anyMatch(entry ->
                                         entry.kind() == Entry.Kind.DATA && !LogCommand.isFencing(entry.payload())));
+    }
+
+    /** A flush frees nothing, so what it has stored counts until a measurement has seen it. */
+    private long unmeasuredBytes() {
+        return written().bytes() - measured.bytes();
     }
 
     private long unflushedBytesMax() {

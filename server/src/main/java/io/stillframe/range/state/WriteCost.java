@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * replicas wait by it for room to apply them. See {@code journal/cost-of-a-write.md}.
  *
  * @param heapBytes held until its transaction has ended
- * @param broughtBytes of the values that it brings, which its entry has too
+ * @param broughtBytes of the values that it brings, which its entry has too. A delete counts as one
  * @param rewrittenBytes of stored values that it puts on the disk again
  */
 public record WriteCost(long heapBytes, long broughtBytes, long rewrittenBytes) {
@@ -54,7 +54,7 @@ public record WriteCost(long heapBytes, long broughtBytes, long rewrittenBytes) 
         };
     }
 
-    public boolean addsValues() {
+    public boolean addsVersions() {
         return broughtBytes + rewrittenBytes > 0;
     }
 
@@ -101,7 +101,7 @@ public record WriteCost(long heapBytes, long broughtBytes, long rewrittenBytes) 
         return switch (step) {
             case Step.Set set -> {
                 byte[] value = set.value();
-                yield value == null ? 0 : Math.max(1, value.length);
+                yield value == null ? 1 : Math.max(1, value.length);
             }
             case Step.Append append -> append.suffix().length;
             case Step.Increment _ -> INTEGER_BYTES_MAX;
