@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
@@ -212,10 +211,9 @@ class ImportTest extends ClusterFixture {
 
         finish(job);
         pass(3);
-        boolean saved = isAWriteSavedWithinTenSeconds();
 
-        String reason = "a write after the import is saved";
-        KnownIssue.expectedToFail(reason, () -> assertThat(saved).as(reason).isTrue());
+        assertThat(isAWriteSavedWithinTenSeconds()).isTrue();
+        assertThat(savedAt(archive.list().getLast().asOf())).isEqualTo(cluster.contents());
     }
 
     private boolean isAWriteSavedWithinTenSeconds() {

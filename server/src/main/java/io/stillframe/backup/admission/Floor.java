@@ -5,9 +5,9 @@ package io.stillframe.backup.admission;
  * does, so this is a pace to keep, and not only a limit: a node that has lost time, to a busy processor, a cold client
  * or a slow upload, is allowed more until it has made that up.
  */
-final class Floor {
+public final class Floor {
     /** Saves 40 TB on 60 nodes in six hours. */
-    static final long PROMISED_BYTES_PER_SECOND = 31_000_000;
+    public static final long PROMISED_BYTES_PER_SECOND = 31_000_000;
 
     /** A job also spends time before its first page and after its last, and its nodes do not all end together. */
     static final double PACE = PROMISED_BYTES_PER_SECOND * 1.15;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.backup.jobs.LoadedRows;
 import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.ReadBacks;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,9 @@ public final class ContinuousBackup implements AutoCloseable {
 
     /** The most that one round makes up for. */
     public static final Duration BACKLOG_MAX = Duration.ofMinutes(5);
+
+    /** Three times what is promised, so that an election alone causes no warning. */
+    public static final Duration LAG_WORTH_WARNING = Duration.ofSeconds(30);
 
     private static final Logger LOG = LoggerFactory.getLogger(ContinuousBackup.class);
 
@@ -73,6 +78,7 @@ public final class ContinuousBackup implements AutoCloseable {
         private @Nullable String trouble;
         private boolean metGap;
         private long startedFrom;
+        private long endsAt;
         private long startedAtNanos = nowNanos() - PERIOD.toNanos();
 
         Level(int number) {
@@ -93,16 +99,19 @@ public final class ContinuousBackup implements AutoCloseable {
             host.onGap();
         }
 
-        void start(long from, long asOf, Supplier<CompletableFuture<?>> first, Runnable onSaved) {
-            RoundId id = new RoundId(term.cluster().clusterId(), number, from, asOf);
-            RoundExport round =
-                    new RoundExport(term, times, collection, id, RoundNumbers.of(schedule, number), serials, setbacks);
+        RoundExport round(long from, long asOf) {
+            return exportOf(new RoundId(term.cluster().clusterId(), number, from, asOf).toString());
+        }
+
+        void start(RoundExport round, long from, long asOf, Supplier<CompletableFuture<?>> first, Runnable onSaved) {
+            long stream = RoundNumbers.of(schedule, number);
             running = round;
             startedFrom = from;
+            endsAt = asOf;
             startedAtNanos = nowNanos();
             Futures.attempt(() -> first.get()
                             .thenComposeAsync(
-                                    _ -> round.run(host.configuration(), () -> onGap(round)),
+                                    _ -> round.run(from, asOf, stream, host.configuration(), () -> onGap(round)),
                                     term.cluster().loop()))
                     .whenCompleteAsync(
                             (_, failure) -> {
@@ -127,7 +136,7 @@ public final class ContinuousBackup implements AutoCloseable {
                 // Another backup has got past the round that failed, and no round of this width may be due for long.
                 trouble = null;
             }
-            if (running != null && (running.id().asOf() <= reached || awaitsMending())) {
+            if (running != null && (endsAt <= reached || awaitsMending())) {
                 stop();
             }
         }
@@ -151,6 +160,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private final ReadBacks readBacks;
     private final Level shortest;
     private final Level wider;
+    private final Openings openings;
     private boolean closed;
     private boolean deleting;
     private @Nullable String deletingTrouble;
@@ -177,6 +187,7 @@ public final class ContinuousBackup implements AutoCloseable {
         readBacks = new ReadBacks(term, crew, schedule, "folding");
         shortest = new Level(0);
         wider = new Level(1);
+        openings = new Openings(term, schedule, this::exportOf);
     }
 
     public Location location() {
@@ -187,6 +198,7 @@ public final class ContinuousBackup implements AutoCloseable {
     public void advance() {
         Reach reach = host.reach();
         long asOf = term.time() - SETTLED.toNanos();
+        openings.advance(reach.saved());
         if (asOf - reach.saved() > BACKLOG_MAX.toNanos()) {
             shortest.stop();
             wider.stop();
@@ -194,15 +206,15 @@ public final class ContinuousBackup implements AutoCloseable {
         }
         shortest.stopIfNeedless(reach.saved());
         wider.stopIfNeedless(reach.folded());
+        if (shortest.running == null) {
+            openings.takeDueBy(asOf).ifPresent(due -> startShortest(due.export(), reach.saved(), due.asOf()));
+        }
         if (shortest.isFree() && asOf > reach.saved()) {
-            shortest.start(
-                    reach.saved(),
-                    asOf,
-                    () -> times.useForRound(asOf),
-                    () -> host.save(host.reach().withSaved(asOf)));
+            startShortest(shortest.round(reach.saved(), asOf), reach.saved(), asOf);
         }
         if (wider.isFree() && reach.saved() - reach.folded() >= foldNanos) {
             wider.start(
+                    wider.round(reach.folded(), reach.saved()),
                     reach.folded(),
                     reach.saved(),
                     () -> CompletableFuture.completedFuture(true),
@@ -211,6 +223,17 @@ public final class ContinuousBackup implements AutoCloseable {
         if (!deleting && reach.folded() != deletedAtFold) {
             deleteFolded(reach.folded());
         }
+    }
+
+    /** Completes once the keys can open without holding up the rounds. */
+    public CompletableFuture<Void> prepareFor(LoadedRows rows) {
+        return openings.add(rows);
+    }
+
+    /** The times at which it has yet to read such rows. */
+    public LongStream loadTimes() {
+        return LongStream.concat(
+                openings.readTimes(), Stream.ofNullable(shortest.running).flatMapToLong(RoundExport::loadTime));
     }
 
     /** What keeps the newest changes from being saved, if anything is known to. */
@@ -231,9 +254,23 @@ public final class ContinuousBackup implements AutoCloseable {
     public void close() {
         shortest.stop();
         wider.stop();
+        openings.close();
         closed = true;
         readBacks.close();
         collection.close();
+    }
+
+    private RoundExport exportOf(String id) {
+        return new RoundExport(term, times, collection, id, serials, setbacks);
+    }
+
+    private void startShortest(RoundExport round, long from, long asOf) {
+        shortest.start(
+                round,
+                from,
+                asOf,
+                () -> times.useForRound(asOf),
+                () -> host.save(host.reach().withSaved(asOf)));
     }
 
     /** What the newest fold replaced stays until the next one, for those who are reading it. */

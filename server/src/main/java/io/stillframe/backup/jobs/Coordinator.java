@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,11 @@ public final class Coordinator {
         endListener = listener;
     }
 
+    /** A restore or an import beside which backups go on keeps its keys closed until the listener's answer. */
+    public void beforeKeysOpen(Function<LoadedRows, CompletableFuture<Void>> listener) {
+        restores.beforeKeysOpen(listener);
+    }
+
     public ReadTimes times() {
         return times;
     }
@@ -163,6 +169,14 @@ public final class Coordinator {
         return store.all().stream()
                 .filter(job -> job.swept() && !job.succeeds())
                 .map(Job::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** The restores and imports that had closed keys, and were over by the time. */
+    public Set<Long> loadsOverBy(long time) {
+        return store.all().stream()
+                .filter(job -> Stream.ofNullable(job.restoreWindow()).anyMatch(window -> window.last() < time))
+                .map(Job::id)
                 .collect(Collectors.toSet());
     }
 
@@ -301,9 +315,12 @@ public final class Coordinator {
         }
         summariser.summariseIfDue(job);
         String objection = protections.objection(job, run == null ? null : run.waitingFor());
-        if (objection != null && job.phase().isSteerable()) {
+        if (objection == null || (run != null && run.cutWaitShort())) {
+            return;
+        }
+        if (job.phase().isSteerable()) {
             giveUp(job, JobState.FAILED, objection);
-        } else if (objection != null) {
+        } else {
             giveUpOnManifest(job, JobState.FAILED, objection);
         }
     }

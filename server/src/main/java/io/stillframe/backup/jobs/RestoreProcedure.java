@@ -16,6 +16,7 @@ import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
 import io.stillframe.runtime.Invariants;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +42,18 @@ final class RestoreProcedure implements Procedure {
     }
 
     private final Term term;
+    private final JobStore store;
     private final ReadTimes times;
     private final Provenance provenance;
     private final Inheritance inheritance;
     private final Standby standby;
     private final RestoreRanges ranges;
     private final RestoreHolds holds;
+    private Function<LoadedRows, CompletableFuture<Void>> beforeKeysOpen = _ -> CompletableFuture.allOf();
 
     RestoreProcedure(Term term, JobStore store, ReadTimes times, Provenance provenance, Inheritance inheritance) {
         this.term = term;
+        this.store = store;
         this.times = times;
         this.provenance = provenance;
         this.inheritance = inheritance;
@@ -63,6 +67,10 @@ final class RestoreProcedure implements Procedure {
                         .filter(job -> job.phase() == Phase.FOLLOWING)
                         .flatMap(job -> standby.warning(job).stream())
                         .toList());
+    }
+
+    void beforeKeysOpen(Function<LoadedRows, CompletableFuture<Void>> listener) {
+        beforeKeysOpen = listener;
     }
 
     @Override
@@ -226,7 +234,23 @@ final class RestoreProcedure implements Procedure {
         return run.work(workOf(job, fence))
                 .thenCompose(outcome -> job.order().mode() == RestoreMode.FOLLOW
                         ? completedFuture(job.in(Phase.FOLLOWING))
-                        : afterLastWrite(job.with(outcome), Phase.FINISHING));
+                        : afterLoading(job.with(outcome), run));
+    }
+
+    /** The job has all its rows. It can still be paused or cancelled while it waits here. */
+    CompletableFuture<Job> afterLoading(Job job, PhaseRun run) {
+        if (job.holdsUpBackups()) {
+            return afterLastWrite(job, Phase.FINISHING);
+        }
+        return term.nowIn(job.order().span()).thenCompose(now -> {
+            CompletableFuture<Void> saved =
+                    run.waitIfAble(() -> beforeKeysOpen.apply(new LoadedRows(store, job, run, now)));
+            if (saved.isDone()) {
+                return completedFuture(visibleAfter(now, job).in(Phase.FINISHING));
+            }
+            run.proceed("continuous backup to save its rows. `schedule pause` opens its keys at once");
+            return saved.thenCompose(_ -> afterLastWrite(job, Phase.FINISHING));
+        });
     }
 
     private static Location expectedAt(Job job) {
@@ -263,9 +287,11 @@ final class RestoreProcedure implements Procedure {
      */
     CompletableFuture<Job> afterLastWrite(Job job, Phase next) {
         return term.nowIn(job.order().span())
-                .thenApply(now -> Math.max(now, times.highestInUse() + 1))
-                .thenApply(visibleAt ->
-                        job.with(job.restore().withVisibleAt(visibleAt)).in(next));
+                .thenApply(now -> visibleAfter(now, job).in(next));
+    }
+
+    private Job visibleAfter(long lastWrite, Job job) {
+        return job.with(job.restore().withVisibleAt(Math.max(lastWrite, times.highestInUse() + 1)));
     }
 
     private CompletableFuture<Void> open(Job job, RestoreFences fences) {

@@ -7,6 +7,7 @@ import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.continuous.OpeningIds;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Location;
@@ -151,7 +152,8 @@ record Supply(
      */
     private static void barRounds(Archive archive, String clusterId) {
         Predicate<String> unpublished = id -> Stream.ofNullable(RoundId.parse(id))
-                .anyMatch(round -> round.clusterId().equals(clusterId));
+                        .anyMatch(round -> round.clusterId().equals(clusterId))
+                || OpeningIds.jobOf(id, clusterId).isPresent();
         try {
             List<String> unfinished = archive.deletions().unfinished();
             Set<String> complete = Set.copyOf(archive.beyondTheLog());

@@ -7,9 +7,9 @@ import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.backup.continuous.Reach;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.JobsInRepair;
+import io.stillframe.backup.jobs.LoadedRows;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,14 +18,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the rounds of each continuous schedule that has a chain to add to, and says when one needs a job instead. */
 final class ContinuousSchedules {
-    /** Three times what is promised, so that an election alone causes no warning. */
-    private static final Duration LAG_WORTH_WARNING = Duration.ofSeconds(30);
-
     private record Attempt(JobKind kind, long atNanos) {}
 
     private final Term term;
@@ -57,11 +57,18 @@ final class ContinuousSchedules {
                 entry.getValue().close();
             }
         }
-        for (Schedule schedule : store.all()) {
-            if (takesRounds(schedule)) {
-                running.computeIfAbsent(schedule.id(), _ -> start(schedule)).advance();
-            }
-        }
+        allRounds().forEach(ContinuousBackup::advance);
+    }
+
+    /** Completes once the keys can open without holding up any schedule's rounds. */
+    CompletableFuture<Void> prepareFor(LoadedRows rows) {
+        return CompletableFuture.allOf(
+                allRounds().map(rounds -> rounds.prepareFor(rows)).toArray(CompletableFuture[]::new));
+    }
+
+    /** The times at which the schedule has yet to read such rows. */
+    LongStream loadTimes(Schedule schedule) {
+        return Stream.ofNullable(running.get(schedule.id())).flatMapToLong(ContinuousBackup::loadTimes);
     }
 
     /**
@@ -138,7 +145,7 @@ final class ContinuousSchedules {
         List<String> warnings = new ArrayList<>();
         ContinuousBackup rounds = running.get(schedule.id());
         Double lag = lagSeconds(schedule);
-        if (lag != null && !schedule.paused() && lag > LAG_WORTH_WARNING.toSeconds()) {
+        if (lag != null && !schedule.paused() && lag > ContinuousBackup.LAG_WORTH_WARNING.toSeconds()) {
             String cause = rounds == null ? null : rounds.waitingFor();
             warnings.add(schedule + " has not saved the last " + lag.longValue() + " s of changes"
                     + (cause == null ? ". See `job list`" : ", and waits for " + cause));
@@ -150,6 +157,12 @@ final class ContinuousSchedules {
             warnings.add(schedule + " could not fold its rounds: " + rounds.foldingTrouble());
         }
         return warnings;
+    }
+
+    private Stream<ContinuousBackup> allRounds() {
+        return store.all().stream()
+                .filter(this::takesRounds)
+                .map(schedule -> running.computeIfAbsent(schedule.id(), _ -> start(schedule)));
     }
 
     private boolean takesRounds(Schedule schedule) {

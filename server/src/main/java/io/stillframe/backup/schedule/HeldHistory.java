@@ -96,11 +96,12 @@ final class HeldHistory {
         if (!coversEveryMoment(schedule)) {
             return Optional.empty();
         }
-        return LongStream.of(
-                        schedule.heldFrom(),
-                        schedule.lastSuccess(),
-                        continuous.neededFrom(schedule),
-                        store.reachOf(schedule).saved())
+        LongStream ends = LongStream.of(
+                schedule.heldFrom(),
+                schedule.lastSuccess(),
+                continuous.neededFrom(schedule),
+                store.reachOf(schedule).saved());
+        return LongStream.concat(ends, continuous.loadTimes(schedule))
                 .sorted()
                 .filter(end -> isRetained(end) && disksAllow(schedule, end))
                 .mapToObj(end -> new Protection(

@@ -10,6 +10,7 @@ import io.stillframe.archive.Evidence;
 import io.stillframe.archive.Retention;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.continuous.OpeningIds;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.BackupPlan;
 import io.stillframe.backup.jobs.Coordinator;
@@ -93,6 +94,9 @@ final class Pruning {
         running.add(schedule.id());
         List<Job> jobs = coordinator.unfinished();
         Set<String> abandoned = coordinator.abandonedNames();
+        Set<Long> savedLoads = schedule.continuous()
+                ? coordinator.loadsOverBy(store.reachOf(schedule).saved())
+                : Set.of();
         String clusterId = term.cluster().clusterId();
         long now = term.time();
         long keepAsked = lastSucceededAt(schedule) - schedule.keepNanos();
@@ -115,9 +119,12 @@ final class Pruning {
                                 evidence);
                     }
                     archive.merges().sweep(now);
-                    if (!abandoned.isEmpty()) {
+                    if (!abandoned.isEmpty() || !savedLoads.isEmpty()) {
                         archive.deletions().unfinished().stream()
-                                .filter(abandoned::contains)
+                                .filter(id -> abandoned.contains(id)
+                                        || OpeningIds.jobOf(id, clusterId)
+                                                .filter(savedLoads::contains)
+                                                .isPresent())
                                 .forEach(archive.deletions()::discard);
                     }
                     archive.deletions().deletePlainLeftovers(clusterId);

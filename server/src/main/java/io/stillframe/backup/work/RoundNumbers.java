@@ -2,11 +2,18 @@ package io.stillframe.backup.work;
 
 /** Nodes know work by its job's number. Rounds of continuous backup are no jobs, and use the numbers below zero. */
 public final class RoundNumbers {
+    private static final long BEYOND_SCHEDULES = 1L << 40;
+
     private RoundNumbers() {}
 
     /** The level is 0 for the shortest rounds, and 1 for those that fold them. */
     public static long of(long schedule, int level) {
         return -(2 * schedule + level);
+    }
+
+    /** For the rows of restores and imports that a schedule exports before their keys open. */
+    public static long ofOpenings(long schedule) {
+        return of(BEYOND_SCHEDULES + schedule, 1);
     }
 
     public static boolean isRound(long job) {

@@ -1,0 +1,26 @@
+package io.stillframe.backup.continuous;
+
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.backup.jobs.LoadedRows;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Names the incrementals of {@link Openings}. A round's id would not do, since their files precede their window. */
+public final class OpeningIds {
+    private static final Pattern FORM = Pattern.compile("\\d{8}-\\d{6}-(.+)-load(\\d{1,18})-\\d+");
+
+    private OpeningIds() {}
+
+    static String of(String clusterId, LoadedRows rows) {
+        return Layout.idAt(rows.at()) + clusterId + "-load" + rows.job() + "-" + rows.at();
+    }
+
+    /** The job of this cluster whose rows the backup is for, if it is such an incremental. */
+    public static Optional<Long> jobOf(String backupId, String clusterId) {
+        Matcher parts = FORM.matcher(backupId);
+        return parts.matches() && parts.group(1).equals(clusterId)
+                ? Optional.of(Long.parseLong(parts.group(2)))
+                : Optional.empty();
+    }
+}
