@@ -329,12 +329,12 @@ class WriteOrderTest {
         List<TestNode> returning = List.of(three.withId(1), three.withId(2));
         three.nodes.forEach(TestNode::cutPower);
         returning.forEach(TestNode::start);
+        three.runFor(Duration.ofSeconds(30));
 
         showThatWritesWaitForNode3(three, returning.getFirst());
     }
 
     private static void showThatWritesWaitForNode3(TestCluster three, TestNode running) {
-        three.runFor(Duration.ofSeconds(30));
         CompletableFuture<Long> write = three.newClient(running).put(WEST, new byte[0]);
         three.runFor(Duration.ofSeconds(30));
 
