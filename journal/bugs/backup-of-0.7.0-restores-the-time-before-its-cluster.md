@@ -15,3 +15,9 @@ and one without is refused. Nothing in an old backup dates the founding. The fie
 
 **Cost.** `backup list` shows that period of an old full as unproven, and a moment in it at which the cluster [really was empty](really-empty-moment-is-refused.md) is refused.
 A listing reads the manifests of the fulls that reach into it.
+
+**Open,** found by a tester of this fix on real processes. If `backup merge --as-of` of 0.7.0 was given such a moment, its empty full is restored, and the time from there on
+counts as proven. A merged full's id has the time of its state, which `ProvenPast` takes for a job's start. Ignoring those ids was not tried: pruning can leave no other
+evidence, and sound empty moments would then be refused. `EarlierReleasesTest.norDoesAFullThat070MergedOfSuchAMoment` is expected to fail.
+
+Without `--key-file`, `backup list` shows that period of an encrypted full as restorable. A restore has the key, and refuses it.

@@ -3,19 +3,23 @@ package io.stillframe.archive;
 import static io.stillframe.archive.History.CLUSTER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.util.List;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -133,6 +137,19 @@ class EarlierReleasesTest {
         add(archive, 30, Kind.FULL, 0, 12, OF_0_5.withSoundPast(true));
         assertWholeAt(14);
         assertThat(archive.verifiedContents().unproven()).containsExactly(period(10 * SECOND, 12 * SECOND - 1));
+    }
+
+    @Test
+    void norDoesAFullThat070MergedOfSuchAMoment() {
+        String base = add(archive, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_7_0);
+        String merged = MergeId.create(base, 14 * SECOND, new Random(1));
+        History.backUpExactly(
+                archive, new BackupSpec(merged, CLUSTER, Kind.FULL, 0, 14 * SECOND, List.of(), OF_0_7_0), List.of());
+
+        Throwable refusal = catchThrowable(() -> archive.state(14 * SECOND, null, true));
+
+        KnownIssue.expectedToFail(
+                "a refusal", () -> assertThat(refusal).as("a refusal").isNotNull());
     }
 
     private void assertWholeAt(int second) {
