@@ -222,6 +222,45 @@ class OnlyReplicaTest {
         expectedToFail("to be completed", () -> assertThat(read).isCompleted());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itGoesOnAfterNodesHaveJoinedAndIsCopiedOnceItCanBe(boolean damageIsKnown) throws IOException {
+        byte[] sound = damage();
+        if (damageIsKnown) {
+            awaitFailure(1);
+        }
+        addTwoNodes();
+        cluster.runFor(Duration.ofSeconds(40));
+
+        awaitFailure(1);
+        assertThat(cluster.result(cluster.client().increment(COUNTER, 1))).isEqualTo(1);
+
+        Files.write(saved.largestFile(1), sound);
+        cluster.eventually(
+                "three replicas", () -> cluster.ranges().getFirst().replicas().size() == 3);
+    }
+
+    @Test
+    void itGoesOnAfterAWriteThatMeetsTheBlockBeforeACopyDoes() throws IOException {
+        damage();
+        cluster.nodes.getFirst().stall("copy", Duration.ofSeconds(60));
+        addTwoNodes();
+        cluster.eventually(
+                "a learner", () -> !cluster.ranges().getFirst().learners().isEmpty());
+
+        cluster.client().write(reading(1, DAMAGED));
+        cluster.runFor(Duration.ofSeconds(90));
+        var next = cluster.client().put(Key.of("sound"), new byte[1]);
+        cluster.eventually("the next write's end", next::isDone);
+
+        expectedToFail("to be completed", () -> assertThat(next).isCompleted());
+    }
+
+    private void addTwoNodes() {
+        cluster.add("").start();
+        cluster.add("").start();
+    }
+
     private byte[] crashAfterAWriteWhoseKeyThenGoesBad() throws IOException {
         cluster.runFor(UNTIL_FLUSHED);
         cluster.result(cluster.client().write(countingAfter(reading(1, DAMAGED))));

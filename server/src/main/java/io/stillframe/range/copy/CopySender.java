@@ -373,6 +373,7 @@ public final class CopySender {
             withdraw();
             if (wish.replica().raft.leadership() == wish.leadership()) {
                 leaseShedder.abdicate(wish.replica(), wish.leadership());
+                wish.replica().changes.dropLearnerOfOnlyVoter(wish.target());
             }
         }
 

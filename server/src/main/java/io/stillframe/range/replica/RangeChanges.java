@@ -62,15 +62,28 @@ public final class RangeChanges {
                 && !requireNonNull(replica.changer()).pollAppliedBy(voter, splitIndex);
     }
 
+    /** For one whose copy has met damage. Nobody else can send it one, and only a range's only member may fail a write for damage. */
+    public void dropLearnerOfOnlyVoter(int learner) {
+        Membership members = replica.raft.members();
+        if (members.voters().size() == 1 && members.learners().contains(learner) && changerOfMembers() != null) {
+            proposeMembers(members.without(learner));
+        }
+    }
+
     void promoteLearner() {
         Membership members = replica.raft.members();
-        Leadership leadership = members.learners().isEmpty() ? null : replica.changer();
-        if (leadership != null && leadership.mayChangeMembers() && !replica.isMerging()) {
+        Leadership leadership = members.learners().isEmpty() ? null : changerOfMembers();
+        if (leadership != null) {
             int learner = leadership.promotableLearner();
             if (learner != RangeDescriptor.NO_NODE) {
                 proposeMembers(members.withVoter(learner));
             }
         }
+    }
+
+    private @Nullable Leadership changerOfMembers() {
+        Leadership leadership = replica.changer();
+        return leadership != null && leadership.mayChangeMembers() && !replica.isMerging() ? leadership : null;
     }
 
     boolean areUnderWay() {

@@ -137,10 +137,7 @@ public final class RangeChanger implements Waiter {
             case RangeChange.Merge(Key boundary) -> merge(replica, leadership, boundary);
             case RangeChange.MoveLease(int target) -> moveLease(replica, leadership, target);
             case RangeChange.CopyAgain(int target) -> copyAgain(replica, leadership, target);
-            case RangeChange.AddReplica(int target) -> {
-                replica.changes.proposeMembers(replica.raft.members().withLearner(target));
-                proposed = true;
-            }
+            case RangeChange.AddReplica(int target) -> add(replica, target);
             case RangeChange.RemoveReplica(int target, int votersMin) -> remove(replica, leadership, target, votersMin);
         }
     }
@@ -240,6 +237,17 @@ public final class RangeChanger implements Waiter {
         // However short the settling is, a node that has restarted cannot stand until it has waited out its promises.
         Duration time = Collections.max(List.of(node.durationOf(SETTLING), Liveness.PROMISE));
         return member != node.id() && liveness.hasComeOrGoneWithin(member, time);
+    }
+
+    /** A learner that can get no copy would only keep the range from failing the writes that meet the damage. */
+    private void add(Replica replica, int target) {
+        Membership members = replica.raft.members();
+        if (replica.isDamaged() && members.voters().size() == 1) {
+            fail(UNAVAILABLE, "the only replica of range %d is damaged, and cannot be copied".formatted(replica.id));
+        } else {
+            replica.changes.proposeMembers(members.withLearner(target));
+            proposed = true;
+        }
     }
 
     private void remove(Replica replica, Leadership leadership, int target, int votersMin) {
