@@ -143,3 +143,17 @@ These are all the runs of `--merge --continuous` that followed, each with heaps 
 
 No node was down during the first proof of either run on eight cores, so they do not show that the fix helped. The last run proved and pruned in time, and its ten restores were exact.
 We did not find out what its extra bytes were.
+
+### As of an incremental's time
+
+All further runs of `--merge --continuous`, unchanged, with and without [an attempt that was left out](bugs/merged-full-keeps-an-incremental-that-it-holds.md). None had the eight cores
+that the run asks for, and during those on four the machine had two or three times as much to run as it had cores. A script beside them listed the collection every 2.5 s.
+
+| With the attempt | Cores | The first merge: begun at | Done at | Proved at | The collection's days, MB | Result |
+|---|--:|--:|--:|--:|---|---|
+| No | 6 | 62 s | 79 s | 94 s | 48, 84, 87 | **Passed** |
+| No | 6 | 60 s | 97 s | 119 s | 48, 87, 89 | **Passed** |
+| Yes | 6 | 65 s | 89 s | 106 s | 49, 81, 84 | **Passed** |
+| Yes | 4 | 71 s | 118 s | 163 s | 42, 83, 138 | **Failed** before its restores: the exported full was not pruned in time |
+| Yes | 4 | 77 s | 144 s | Never | 34, 85, 123 | **Failed** in the same way |
+| No | 4 | 61 s | 95 s | 118 s | 46, 86, 97 | **Failed** before its restores: a failed round's two files were left when the schedule was dropped |

@@ -1,0 +1,25 @@
+# A merged full keeps an incremental whose changes it holds
+
+**Open.** **Found by** `python3 -m faults.days --merge --continuous`, which had passed once in two tries.
+
+**How it showed.** The collection grew by 12.8 MB on the last day, where 10.5 are allowed.
+
+**Cause.** Not known for sure, since that run's files were not kept. In later runs, a listing of the collection every 2.5 s showed two things that together could pass the limit:
+
+- A merge takes the time of the first round after it falls due, which lies inside an incremental. That incremental is kept for as long as the full. After the outage it is a long one,
+  so one run's last day ended with 4.8 MB more incrementals than the day before.
+- The rounds that wait to be folded swing between about 4 and 10 MB within seconds, and further on a starved machine.
+
+**Tried, and left out.** A full that fell due together with an incremental was merged as of that incremental's time. It waited for that incremental to begin, for at most a quarter
+of the time between fulls. A directed test showed that it kept no earlier changes, and the 4.8 MB were gone in one run.
+
+But after the outage the incremental before it is still running, so the first merge began 5, 11 and 17 s late, against at most 2 s without it. The run has about that much time to spare
+for the merge's proof and the pruning. On four cores both runs with it failed for want of that time, while the one without it pruned in time. That is few runs, but
+it traded one way of failing for another, to save one incremental in each collection.
+
+**Also lost.** Waiting for the incremental's end delays the proof further. Merging as of the last complete incremental keeps as many bytes as before.
+
+**Another failure, seen once.** An incremental overtook a wider round, the schedule let go of that round's history, and the round failed after storing one file of 115 kB.
+Such files go with a later fold. These were still there when the run dropped the schedule about 15 s later, and then nothing deletes them. We did not find out why those folds left them.
+
+**Test.** Only that run. [The journal of merged fulls](../merged-fulls.md#as-of-an-incrementals-time) lists the results.
