@@ -68,8 +68,7 @@ final class Transaction {
         ReplicaView view = decider == null ? null : decider.view();
         if (decider == null || view == null || !view.serves(anchor)) {
             answer(new Response.Redirect(coordinator.requests.route(anchor)));
-        } else if (attempt.firstSentAt() < Heirs.repairedAt(view.shape(), anchor)) {
-            // Its receipt may have been lost, while its other parts stand.
+        } else if (predatesRepair(attempt, view)) {
             answer(new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "its range has been repaired since"));
         } else if (hasScans() || takeTurn(view)) {
             current = new Try(coordinator, this, decider, view, stride);
@@ -77,6 +76,11 @@ final class Transaction {
         } else {
             problem = KEYS_HELD;
         }
+    }
+
+    /** Its receipt may then have been lost, while its other parts stand. */
+    static boolean predatesRepair(Request.Attempt attempt, ReplicaView decider) {
+        return attempt.firstSentAt() < Heirs.repairedAt(decider.shape(), attempt.routingKey());
     }
 
     private boolean takeTurn(ReplicaView view) {

@@ -109,8 +109,10 @@ public final class Transactions {
             return false;
         }
         ReplicaView view = replica.view();
+        boolean liesInOneRange = write.scans().isEmpty() && write.liesIn(view.served());
+        // Before a merge, an earlier attempt may have been a transaction that the repair cut in half.
         return view.serves(write.routingKey())
-                && !(write.scans().isEmpty() && write.liesIn(view.served()))
+                && (!liesInOneRange || Transaction.predatesRepair(attempt, view))
                 && node.logForm() == LogForm.TAGGED
                 && requests.refusalIfInFuture(Math.max(attempt.issuedAt(), attempt.after())) == null;
     }
