@@ -29,8 +29,8 @@ its data, no more ranges can be born. The rest are then given up, and are copied
 
 | Caller | Its proof that the keys live on |
 |---|---|
-| Retirement after a removal | A later descriptor, which the remaining members committed |
-| Retirement after a merge | A later descriptor, and no replica on its left here that could still apply the merge |
+| Retirement after a removal | A later descriptor, which the remaining members committed. For [keys that were split off](bugs/returning-node-deletes-the-last-copy.md), also the directory's word or a voter's copy |
+| Retirement after a merge | The same, and no replica on its left here that could still apply the merge |
 | A copy, for the replicas in its way | The sender's state, which holds those keys or has split them off |
 | A damaged or starved replica | The leader's offer of a copy |
 | The comparison of replicas | A majority that agrees, one of which has just taken the lease |

@@ -394,6 +394,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Range repair
 
+- **Open:** [A returning node deleted the last copy of a lost range's keys](returning-node-deletes-the-last-copy.md)
+- [A retry after a repair and a merge was applied twice](retry-after-a-repair-and-a-merge-applies-twice.md)
 - [A repair of a last node's damaged keys never ended while clients retried them](second-repair-never-ends-under-retries.md)
 - [The listing offered moments that build on lost writes](list-offers-moments-with-lost-writes.md)
 - [A standby kept the lost writes of a backup that was deleted before a repair](standby-keeps-writes-of-a-backup-deleted-before-a-repair.md)

@@ -74,8 +74,10 @@ public interface Ranges {
     /**
      * Offers the directory's descriptor for the start key of one of this node's replicas (or the metadata group's).
      * If that proves the replica removed or merged away, its data is deleted.
+     *
+     * @param keepSplitOff whether keys beyond that descriptor may be in a range that still counts on this node
      */
-    void retireIfObsolete(long rangeId, RangeDescriptor current);
+    void retireIfObsolete(long rangeId, RangeDescriptor current, boolean keepSplitOff);
 
     /** Throws away a follower's data, which is damaged, and has it copied again from the leader. */
     void discardData(long rangeId);

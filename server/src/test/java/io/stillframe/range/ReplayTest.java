@@ -33,7 +33,7 @@ class ReplayTest {
         restartAllWithSlow(FIRST);
 
         cluster.run(3_000);
-        nodes.forEach(node -> node.ranges.retireIfObsolete(frozen, merged));
+        nodes.forEach(node -> node.ranges.retireIfObsolete(frozen, merged, false));
         cluster.run(REPLAY.toMillis());
 
         assertThat(cluster.get("n")).isEqualTo("left");

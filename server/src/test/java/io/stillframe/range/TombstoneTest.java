@@ -109,7 +109,7 @@ class TombstoneTest {
         cluster.change(key, new RangeChange.RemoveReplica(from, 3));
         cluster.run(100);
         RangeDescriptor range = cluster.descriptor(key);
-        cluster.node(from).ranges.retireIfObsolete(range.id(), range);
+        cluster.node(from).ranges.retireIfObsolete(range.id(), range, false);
         cluster.run(1000);
     }
 }

@@ -70,9 +70,11 @@ final class Retirer {
             return CompletableFuture.completedFuture(null);
         }
         int count = (int) Math.min(cluster.tuning().valueOf(CHECKED_AT_ONCE), suspects.size());
-        return cluster.callLeader(new Internal.CheckReplicas(suspects.subList(0, count)))
+        return cluster.callLeader(new Internal.CheckReplicas(cluster.nodeId(), suspects.subList(0, count)))
                 .thenCompose(newer -> {
-                    newer.ranges().forEach(range -> ranges.retireIfObsolete(range.replicaRangeId(), range.current()));
+                    newer.ranges()
+                            .forEach(range -> ranges.retireIfObsolete(
+                                    range.replicaRangeId(), range.current(), range.keepSplitOff()));
                     return ask(suspects.subList(count, suspects.size()));
                 });
     }

@@ -193,11 +193,12 @@ public final class Internal {
             @Nullable Long heardThrough) {}
 
     /** Asks whether the directory has something newer than these replicas. */
-    public record CheckReplicas(List<Route> replicas) implements Call<NewerRanges> {}
+    public record CheckReplicas(int node, List<Route> replicas) implements Call<NewerRanges> {}
 
     public record NewerRanges(List<Newer> ranges) {}
 
-    public record Newer(long replicaRangeId, RangeDescriptor current) {}
+    /** @param keepSplitOff whether the replica has keys beyond that range whose own range may still count on the node */
+    public record Newer(long replicaRangeId, RangeDescriptor current, boolean keepSplitOff) {}
 
     /** One step of a split, merge or move. A late copy could undo what an operator has asked for since. */
     public record ChangeRange(long rangeId, RangeChange change) implements Directive<Routes> {

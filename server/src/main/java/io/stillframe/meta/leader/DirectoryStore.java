@@ -10,6 +10,7 @@ import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.MetaLease;
 import io.stillframe.runtime.Loop;
@@ -128,7 +129,7 @@ public final class DirectoryStore {
     }
 
     /** For each replica, the descriptor that has overtaken it, if there is one. */
-    Internal.NewerRanges newerThan(List<Route> replicas) {
+    Internal.NewerRanges newerThan(int node, List<Route> replicas) {
         List<Internal.Newer> newer = new ArrayList<>();
         for (Route replica : replicas) {
             RangeDescriptor range = replica.range();
@@ -136,10 +137,22 @@ public final class DirectoryStore {
             DirectoryEntry current =
                     sameId != null ? sameId : directory.at(range.span().start());
             if (current != null && current.range().generation() > range.generation()) {
-                newer.add(new Internal.Newer(range.id(), current.range()));
+                newer.add(new Internal.Newer(range.id(), current.range(), mayCountOn(node, current, range.span())));
             }
         }
         return new Internal.NewerRanges(newer);
+    }
+
+    /** Whether any of the span after the first range is in a range that is unknown, or has the node as a voter. */
+    private boolean mayCountOn(int node, DirectoryEntry first, Span span) {
+        DirectoryEntry last = first;
+        while (last.span().endsBefore(span)) {
+            last = directory.at(last.span().end());
+            if (last == null || last.voters().contains(node)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** An id that no leader has handed out, or ever will. */

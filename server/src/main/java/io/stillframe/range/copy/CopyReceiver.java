@@ -273,13 +273,21 @@ public final class CopyReceiver {
                 && offered.applied().index() >= Math.max(existing.releasedIndex(), existing.log.baseIndex());
     }
 
-    /** Whether every other replica in the way has been merged away, and is not needed here for that merge. */
+    /**
+     * Whether every other replica in the way has been merged away, and is not needed here for that merge. A learner can
+     * also wait for one that may have the last copy of other keys.
+     */
     private boolean mayClear(RangeDescriptor range) {
+        boolean votes = range.voters().contains(node.id());
+        if (votes) {
+            lifecycle.makeWayFor(range);
+        }
         boolean clear = true;
         for (Replica other : replicas.overlapping(range)) {
             boolean awaited = lifecycle.isAwaitedByLeft(other)
                     && other.start.equals(range.span().start());
-            if (!lifecycle.hasTakenIn(range, other) || !other.isQuiet() || awaited) {
+            boolean spared = !votes && Lifecycle.hasKeysBeyond(range, other);
+            if (!lifecycle.hasTakenIn(range, other) || !other.isQuiet() || awaited || spared) {
                 // If it has been removed from its range, asking its leader is how it finds out.
                 other.raft.doubtLeader();
                 clear = false;

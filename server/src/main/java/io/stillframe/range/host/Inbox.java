@@ -268,7 +268,7 @@ final class Inbox {
         if (theirs.id() == ours.id() && theirs.generation() < ours.generation()) {
             messenger.send(from, new PeerMessage.Obsolete(ours.id(), ours));
         } else {
-            lifecycle.retireIfObsolete(replica, theirs);
+            lifecycle.retireIfObsolete(replica, theirs, true);
         }
     }
 

@@ -316,8 +316,8 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     @Override
-    public void retireIfObsolete(long rangeId, RangeDescriptor current) {
-        withReplica(rangeId, replica -> parts.lifecycle.retireIfObsolete(replica, current));
+    public void retireIfObsolete(long rangeId, RangeDescriptor current, boolean keepSplitOff) {
+        withReplica(rangeId, replica -> parts.lifecycle.retireIfObsolete(replica, current, keepSplitOff));
     }
 
     @Override

@@ -23,6 +23,7 @@ import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
 import io.stillframe.range.state.Tombstone;
 import io.stillframe.wal.Wal;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -37,7 +38,9 @@ import org.slf4j.LoggerFactory;
  * the loop changes its table first, and the writer then does the same to the store, in the same order and in one batch.
  *
  * <p>A replica is deleted only on proof, which is a descriptor of a later generation that leaves this node out, or that
- * covers the replica's start. A frozen replica outlives even that while its left neighbour here has yet to apply the
+ * covers the replica's start. If it ends before the replica does, the other keys were split off, and may have no other
+ * copy. The replica then stays until the directory shows that their ranges no longer count on this node, or a copy for a
+ * voter needs its place. A frozen replica outlives any proof while its left neighbour here has yet to apply the
  * merge, which needs its keys. A replica that cannot apply an entry keeps its data until it is offered a copy from past
  * that entry. See
  * {@code journal/merges.md}.
@@ -53,6 +56,9 @@ public final class Lifecycle implements Applier.Listener {
     private final Merges merges;
     private final Tombstones tombstones;
     private final EarlyProbes earlyProbes;
+
+    /** By range id: the proofs against replicas that stay only for keys which were split off. */
+    private final Map<Long, RangeDescriptor> outdated = new HashMap<>();
 
     public Lifecycle(
             ReplicaServices services,
@@ -319,20 +325,42 @@ public final class Lifecycle implements Applier.Listener {
         node.listener().onRangeChanged(replica.id);
     }
 
-    /** Deletes the replica if the descriptor, of its own range or of the one that holds its start, outdates it. */
-    public void retireIfObsolete(Replica replica, RangeDescriptor current) {
+    /**
+     * Deletes the replica if the descriptor, of its own range or of the one that holds its start, outdates it.
+     *
+     * @param keepSplitOff whether it must stay if it has keys beyond that descriptor
+     */
+    public void retireIfObsolete(Replica replica, RangeDescriptor current, boolean keepSplitOff) {
         replica.probation.onDescriptor(replica.descriptor(), current);
         if (current.generation() <= replica.shape().generation() || !replica.mayBeGivenUp()) {
             return;
         }
         boolean sameRange = current.id() == replica.id;
-        if (sameRange && !current.hasMember(node.id())) {
-            destroy(replica, Tombstone.at(current.generation()));
-        } else if (!sameRange && replica.isQuiet() && hasTakenIn(current, replica) && !isAwaitedByLeft(replica)) {
-            destroy(replica, Tombstone.MERGED_AWAY);
-        } else {
+        boolean obsolete = sameRange
+                ? !current.hasMember(node.id())
+                : replica.isQuiet() && hasTakenIn(current, replica) && !isAwaitedByLeft(replica);
+        if (!obsolete) {
             replica.onLaterDescriptor(current);
+        } else if (keepSplitOff && hasKeysBeyond(current, replica)) {
+            outdated.put(replica.id, current);
+        } else {
+            destroy(replica, sameRange ? Tombstone.at(current.generation()) : Tombstone.MERGED_AWAY);
         }
+    }
+
+    /** Deletes the replicas in the way of a later range that needs this node's vote, if they were known to be obsolete. */
+    public void makeWayFor(RangeDescriptor range) {
+        for (Replica other : replicas.overlapping(range)) {
+            RangeDescriptor proof = outdated.get(other.id);
+            if (proof != null && range.generation() > other.shape().generation()) {
+                retireIfObsolete(other, proof, false);
+            }
+        }
+    }
+
+    /** Whether the replica has keys that were split off on the way to a later descriptor. */
+    public static boolean hasKeysBeyond(RangeDescriptor later, Replica replica) {
+        return replica.hasData() && later.span().endsBefore(replica.shape().span());
     }
 
     /** A range's start never changes, so one whose start lies in a newer range has been merged away. */
@@ -370,6 +398,7 @@ public final class Lifecycle implements Applier.Listener {
 
     private void forget(Replica replica) {
         replicas.remove(replica);
+        outdated.remove(replica.id);
         tombstones.onLeft(replica.id);
         node.listener().onRangeChanged(replica.id);
     }

@@ -1,0 +1,30 @@
+# A returning node deleted the last copy of a lost range's keys
+
+**Found by** a tester of the core, in a recorded run of repairs, and then by a script on five real nodes. It is fixed for retirement, and **open** for some copies.
+
+**How it showed.** A node was down during a split. The left half was then merged away, or rebuilt elsewhere, and the right half lost its other two nodes.
+The node was started, as the manual's first step says, and deleted its replica from before the split. `range repair` found "no sound replica" of the right half, and said so.
+
+**Cause.** A later descriptor that left the node out, or covered the replica's start, was taken as proof for all of its keys. It says nothing of keys that were split off.
+
+**Fix.** A replica with keys beyond that descriptor stays, until one of two things happens:
+
+- The directory shows that no range over those keys has the node as a voter. Those ranges then moved away with all their copies.
+- A later range that has the node as a voter offers it a copy. Such a range may need the node for its majority.
+
+A copy for a learner of another range waits for either.
+
+**Options that lost.**
+
+- Asking whether the right half has a live majority. For some seconds after a loss it seems to, and a node returns within those.
+- Keeping only the keys beyond the descriptor. A replica's start never changes, and its log and state belong to the id that the left half still has. It needs a new kind of stored replica, and a new format.
+- Refusing every copy until the metadata leader has spoken. Ranges would then stay short of a majority while that group is down.
+
+**What is open.** A copy still erases the whole stale replica if it is of the replica's own range, or of one that has the node as a voter. That takes a half that
+is alive on other nodes, and has kept or regained this one, beside a half that has lost its majority.
+
+**In a mixed cluster** no entry changes. A node of 0.7.0 deletes as before, and so does any node on the word of a metadata leader of 0.7.0.
+
+**Tests.** `ReshapedInRepairTest`. Three of its cases fail without the fix, and `itKeepsItAlthoughItsOwnRangeIsMovedBackToIt` is expected to fail.
+
+**Cost.** Such a replica keeps its disk space until a copy or the metadata leader's word comes, and a move of another range over its keys waits as long. Not timed: no request's path changes.

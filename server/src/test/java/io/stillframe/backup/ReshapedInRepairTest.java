@@ -1,0 +1,170 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.key;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.KnownIssue;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.sim.SimMachine;
+import io.stillframe.sim.SimProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Repairs of ranges that were split or merged while a node or a client was away. */
+class ReshapedInRepairTest extends RepairFixture {
+    private List<Version> before;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatMissedASplitKeepsTheLastCopyOfTheRightHalf(boolean leftIsMergedAway) {
+        loseTheRightHalfButForAStaleNode(leftIsMergedAway);
+
+        assertRepairLosesNothing();
+    }
+
+    @Test
+    void itKeepsItAlthoughTheMergedLeftHalfIsMovedToIt() {
+        loseTheRightHalfButForAStaleNode(true);
+        moveLeftHalfToTheStaleNode();
+
+        assertRepairLosesNothing();
+        cluster.until(
+                () -> new Admin.ListRanges(key(40)),
+                list -> list.ranges().getFirst().replicas().contains(7));
+    }
+
+    @Test
+    void itKeepsItAlthoughItsOwnRangeIsMovedBackToIt() {
+        loseTheRightHalfButForAStaleNode(false);
+        moveLeftHalfToTheStaleNode();
+        repair(new RepairRanges(lost, null, null, false, true, true, false));
+
+        List<Key> keys = cluster.contents().stream().map(Version::key).toList();
+        assertThat(keys).contains(key(49), key(60));
+        KnownIssue.expectedToFail(
+                "the right half", () -> assertThat(keys).as("the right half").contains(key(50)));
+    }
+
+    @Test
+    void itDeletesItOnceTheRightHalfHasMovedAwayToo() {
+        missASplit(false);
+        cluster.call(new Admin.MoveLease(key(50), 2));
+        node(7).start();
+        pass(10);
+
+        assertThat(cluster.await(node(7).ranges()::replicas))
+                .map(replica -> replica.route().range())
+                .noneMatch(range -> range.holdsKeys() && range.span().contains(key(50)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRightHalfThatLivesIsCopiedInItsPlace(boolean leftIsMergedAway) {
+        missASplit(leftIsMergedAway);
+        destroy(5);
+        node(7).start();
+
+        cluster.call(new Admin.MoveLease(key(50), 7));
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void aTransactionThatWasCutIsNotAppliedAgainAfterAMerge() {
+        form(7);
+        Key anchor = Key.of("a");
+        Key other = Key.of("z");
+        Write both = new Write(List.of(), List.of(new Step.Increment(anchor, 1), new Step.Increment(other, 1)), false)
+                .withAnchor(anchor);
+        for (int start = 40; start < KEYS; start += 20) {
+            cluster.call(new Admin.MergeRanges(key(start)));
+        }
+        cluster.call(new Admin.MoveLease(anchor, 5));
+        SimMachine payer = simulator.newMachine("payer");
+        SimProcess process = payer.start();
+        AsyncClient client = new AsyncClient(
+                process,
+                process.newLoop("payer"),
+                ClientOptions.of(node(1).address()).withTimeout(Duration.ofSeconds(30)));
+        cluster.await(() -> client.write(both));
+
+        simulator.network().block(machine(5), machine(7));
+        cluster.nodes.forEach(node -> simulator.network().block(node.process().machine(), payer));
+        CompletableFuture<?> unanswered = client.write(both);
+        pass(1);
+        cluster.nodes.forEach(
+                node -> simulator.network().block(payer, node.process().machine()));
+        assertThat(valueOf(other)).isEqualTo("2");
+        destroy(5, 6);
+        repair(usual());
+        assertThat(valueOf(anchor)).isEqualTo("1");
+        cluster.call(new Admin.MergeRanges(key(20)));
+        assertThat(unanswered).isNotDone();
+        simulator.network().heal();
+
+        assertThatThrownBy(() -> cluster.await(() -> unanswered))
+                .isInstanceOfSatisfying(
+                        StillframeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN));
+        assertThat(valueOf(other)).isEqualTo("2");
+    }
+
+    private String valueOf(Key key) {
+        return new String(cluster.await(() -> cluster.client.get(key)).value(), UTF_8);
+    }
+
+    /** Node 7 is down while its range is split at key 50, and while the left half leaves it. */
+    private void missASplit(boolean leftIsMergedAway) {
+        form(7);
+        place(key(40), 5, 6, 7);
+        before = cluster.contents();
+        node(7).process().kill();
+        pass(10);
+        cluster.call(new Admin.SplitRanges(List.of(key(50))));
+        if (leftIsMergedAway) {
+            cluster.call(new Admin.MergeRanges(key(40)));
+        } else {
+            moveOffTheLastNodes(key(40));
+        }
+    }
+
+    /** The first move replaces the node that is down. */
+    private void moveOffTheLastNodes(Key key) {
+        cluster.call(new Admin.MoveLease(key, 4));
+        cluster.call(new Admin.MoveLease(key, 1));
+        pass(2);
+        assertThat(cluster.call(new Admin.ListRanges(key)).ranges().getFirst().replicas())
+                .contains(1, 4)
+                .doesNotContain(7);
+    }
+
+    private void loseTheRightHalfButForAStaleNode(boolean leftIsMergedAway) {
+        missASplit(leftIsMergedAway);
+        destroy(5, 6);
+        node(7).start();
+        pass(15);
+    }
+
+    private void moveLeftHalfToTheStaleNode() {
+        cluster.client.call(new Admin.MoveLease(key(40), 7), Duration.ofMinutes(5));
+        pass(10);
+    }
+
+    private void assertRepairLosesNothing() {
+        repair(usual());
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+}
