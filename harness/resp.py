@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import ssl
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from harness.waits import Failed
@@ -20,6 +21,11 @@ def redis_address(address: str) -> str:
     """A node serves the Redis protocol on the port after its own."""
     host, port = address.rsplit(":", 1)
     return f"{host}:{int(port) + 1}"
+
+
+def encode(commands: Iterable[Sequence[str]]) -> bytes:
+    text = "".join(f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words) for words in commands)
+    return text.encode("latin-1")
 
 
 def ask(address, tls, commands):
@@ -55,8 +61,10 @@ class Connection:
         self._input = self._socket.makefile("rb")
 
     def send(self, commands):
-        text = "".join(f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words) for words in commands)
-        self._socket.sendall(text.encode("latin-1"))
+        self.send_encoded(encode(commands))
+
+    def send_encoded(self, request: bytes) -> None:
+        self._socket.sendall(request)
 
     def receive(self):
         line = self._input.readline().decode("latin-1")

@@ -41,6 +41,9 @@ class Host:
     def drop_packets_from(self, other):
         self._nft(f"add rule ip faults input ip saddr {other.ip} drop")
 
+    def drop_large_packets_from(self, other: "Host", bytes_max: int) -> None:
+        self._nft(f"add rule ip faults input ip saddr {other.ip} meta length gt {bytes_max} drop")
+
     def drop_calls_from(self, other, port):
         """Cuts the connections that the other host opens, and spares those that this one opens."""
         self._nft(f"add rule ip faults input ip saddr {other.ip} tcp dport {port} drop")

@@ -33,4 +33,5 @@ one run each, and within the spread above, so the flags were not kept.
 **Not fixed.** A large write would have to stay packed from the gateway to the store, in place of several objects for each key.
 That is a redesign of the path of writes.
 
-**Tests.** None in the project shows it.
+**Shown by** `bench/large-msets`. With nodes and clients on three cores in all, its slowest `SET` took 7.6 s in one run, and none failed.
+No test shows it: every answer is right, the only sign is a time, and the simulator has no collector.

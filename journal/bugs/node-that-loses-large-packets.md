@@ -21,4 +21,10 @@ faulty node blamed itself, and writes resumed after about 12 s.
 
 **Cost.** A lost probe blocks the connection for calls between two nodes until it is opened anew.
 
-**Left.** In that run, 2 of the next 1,081 writes had no answer within 2 s. That was not traced. Loss on a single link moves no lease.
+**Left.** Loss on a single link moves no lease. And the faulty node still passes its own clients' writes on. A large one never arrives, and holds up the small ones
+that share its connection, until they end as `UNKNOWN`. `BadLinksTest.aSmallWriteThroughANodeThatLosesLargePacketsIsNotLostWithALargeOne` is expected to fail. No fix was tried.
+
+`bench/large-packets` shows that on real nodes. In two runs of 90 s, all writes through the other two nodes took under 2 s once the leases had moved, which took about 10 s.
+Small writes through the faulty node were as quick with one client for each size, and mostly failed with three.
+
+In the first run above, 2 of the next 1,081 writes had no answer within 2 s. This may be why, but that run does not say which node they went through.

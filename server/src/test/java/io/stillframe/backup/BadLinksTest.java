@@ -133,6 +133,23 @@ class BadLinksTest {
     }
 
     @Test
+    void aSmallWriteThroughANodeThatLosesLargePacketsIsNotLostWithALargeOne() {
+        simulator.network().limitFramesFrom(holder.process().machine(), 1500);
+        cluster.write(List.of(TestCluster.key(0)), 3000);
+        pass(30);
+        assertThat(range().leader()).isNotEqualTo(holder.id());
+        AsyncClient client = gatewayOf(holder);
+        cluster.await(() -> client.put(TestCluster.key(1), new byte[10]));
+
+        client.put(TestCluster.key(0), new byte[3000]);
+
+        KnownIssue.expectedToFail(
+                "did not answer",
+                () -> assertThatCode(() -> cluster.await(() -> client.put(TestCluster.key(1), new byte[10])))
+                        .doesNotThrowAnyException());
+    }
+
+    @Test
     void aNodesWritesResumeWhileOnlyItsLinkToTheLeaseholderLosesLargePackets() {
         SimProcess sender = follower.process();
         simulator.network().limitFrames(sender.machine(), holder.process().machine(), 1500);
