@@ -296,7 +296,9 @@ final class Manifests {
         String text = CheckedJson.withChecksum(json) + (key == null ? "" : signature(key, json) + "\n");
         byte[] content = text.getBytes(UTF_8);
         if (content.length > CheckedJson.BYTES_MAX) {
-            throw ArchiveException.refused("the manifest of backup " + manifest.id() + " is too large to read back");
+            throw new BackupRejected("the manifest of backup " + manifest.id() + " is too large to read back. It names "
+                    + manifest.restoresRunning().size()
+                    + " restores and imports. Back up in shorter steps with --as-of, as a schedule does by itself");
         }
         String id = manifest.id();
         if (destination.putIfAbsent(Layout.manifestOf(id), content, Layout.folderOf(id))) {

@@ -48,6 +48,12 @@ public record RestoreNote(
                 : new RestoreNote(window.first(), window.last(), stored, null);
     }
 
+    /** The room that its note takes in a manifest: its keys in base64, and an allowance for the fields and for encryption. */
+    public static int bytesAtMost(RunningRestore restore) {
+        Span keys = restore.span();
+        return 256 + (keys.start().bytes().length + keys.end().bytes().length) * 4 / 3;
+    }
+
     /** Gives every note in the document the fields that its writer may have left out. */
     public static void completeAllIn(JsonNode document) {
         for (JsonNode notes : document.findValues("restores_running")) {

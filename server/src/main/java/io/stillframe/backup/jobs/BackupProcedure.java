@@ -276,7 +276,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         }
         if (job.kind() == JobKind.FULL) {
             return start > 0 && oldest <= start && start < asOf
-                    ? found.plan(Kind.FULL_WITH_HISTORY, start, asOf)
+                    ? found.plan(Kind.FULL_WITH_HISTORY, start, endOf(job, start, asOf))
                     : found.plan(Kind.FULL, asOf, asOf);
         }
         times.windows.requireFollowable(job.order().collection(), start, asOf);
@@ -297,7 +297,14 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                     "the collection already has a backup as of " + Timestamps.format(start)
                             + ". An incremental must end after that");
         }
-        return found.plan(Kind.INCREMENTAL, start, asOf);
+        return found.plan(Kind.INCREMENTAL, start, endOf(job, start, asOf));
+    }
+
+    /** A schedule goes on from an early end at once. An operator would take it for the time that was asked for. */
+    private long endOf(Job job, long start, long asOf) {
+        return job.order().schedule() == Order.BY_OPERATOR
+                ? asOf
+                : times.earlyEnd(start, asOf).orElse(asOf);
     }
 
     /** Gives the reason why the backup can never be complete, if there is one. */

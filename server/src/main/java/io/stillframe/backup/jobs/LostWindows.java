@@ -240,10 +240,10 @@ public final class LostWindows {
 
     /** The failure passes unless an operator gave the time. */
     void requireUsable(long asOf, boolean given) {
-        if (!given && (isOpen() || contains(asOf) || asOf < historyFrom())) {
+        if (!given && (isOpen() || hasLost(asOf))) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, "the end of `range repair`");
         }
-        if (contains(asOf) || asOf < historyFrom()) {
+        if (hasLost(asOf)) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "`range repair` could not bring back the state of " + Timestamps.format(asOf)
@@ -252,7 +252,7 @@ public final class LostWindows {
     }
 
     void requireFollowable(Location collection, long backupTime, long asOf) {
-        if (contains(backupTime) || backupTime < historyFrom()) {
+        if (hasLost(backupTime)) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "the collection's newest backup is as of " + Timestamps.format(backupTime)
@@ -263,6 +263,11 @@ public final class LostWindows {
                     ErrorCode.ERR,
                     "`range repair` did not read this collection, whose standbys may hold lost writes. Take a full backup");
         }
+    }
+
+    /** Whether a repair could not bring back the state of that time. */
+    boolean hasLost(long timestamp) {
+        return contains(timestamp) || timestamp < historyFrom();
     }
 
     private boolean contains(long timestamp) {

@@ -1,5 +1,7 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.archive.format.CheckedJson;
+import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobCalls;
@@ -9,14 +11,19 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which timestamps a job can read at, and which versions it must read there in view of the restores. */
 public final class ReadTimes {
+    /** Leaves room for the rest of a manifest, and for the 33 backups that an entry of a collection's log can repeat. */
+    private static final int NOTES_BYTES_MAX = CheckedJson.BYTES_MAX / 4;
+
     final LostWindows windows;
     private final JobStore store;
     private final Provenance provenance;
@@ -115,6 +122,24 @@ public final class ReadTimes {
                         noted.span(),
                         noted.replaces())));
         return restores;
+    }
+
+    /** Where a backup of the period should end instead, if its manifest would have to name too many restores. */
+    public OptionalLong earlyEnd(long from, long to) {
+        List<RunningRestore> restores = restoresDuring(from, to);
+        restores.sort(Comparator.comparingLong(restore -> restore.window().first()));
+        long bytes = 0;
+        for (RunningRestore restore : restores) {
+            bytes += RestoreNote.bytesAtMost(restore);
+            long before = restore.window().first() - 1;
+            if (bytes > NOTES_BYTES_MAX
+                    && before > from
+                    && !windows.hasLost(before)
+                    && restoreInTheWayAt(before) == null) {
+                return OptionalLong.of(before);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     /** The oldest history that a backup needs in order to start or end at the time. */

@@ -17,6 +17,7 @@ import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -233,11 +234,18 @@ public final class Scheduler {
                 continuous.noteGap(schedule.id());
             }
         }
+        if (next.incremental() != null && endedEarly(job)) {
+            next = next.with(JobKind.INCREMENTAL, next.incremental().dueAt(term.time()));
+        }
         held.put(next, changes);
         if (job.kind() == JobKind.FULL) {
             merging.onExported(schedule);
         }
         continuous.allowJob(schedule.id());
         pruning.request(schedule.id());
+    }
+
+    private boolean endedEarly(Job job) {
+        return coordinator.times().earlyEnd(job.backup().oldest(), term.time()).equals(OptionalLong.of(job.asOf()));
     }
 }
