@@ -90,7 +90,28 @@ Later, on the idle machine, 0.7.0 ran in turn with 4596805c, whose log syncs twi
 | Skewed, thousands a second | 22.2, 17.5, 21.6 | 7.6, 7.8, 7.4 |
 | Skewed, p99 ms | 823, 1,114, 803 | 700, 655, 700 |
 
+## The main number
+
+0.7.0 and 890300b7 ran in turn on a machine of the same kind, with 10 GB a node. That is five times a node's memory, where the full benchmark has ten, whose six runs would not have fitted in the time.
+
+```sh
+bench/backup-under-load --real-size --states loaded --key-choices uniform --keys 36000000 --seconds 40 --cores 0-3/4-7/8-11 --client-cores 12-17 --json
+```
+
+| | 0.7.0 | With the fixes |
+|---|--:|--:|
+| **Write p99 beside the backup, worst window, ms** | 102, 91, 57 | 416, 43, 153 |
+| The same, median window | 15, 14, 33 | 14, 27, 24 |
+| Write p99 alone, worst window, ms | 21, 199, 70 | 18, 33, 19 |
+| Read p99 beside the backup, worst window, ms | 67, 33, 34 | 40, 33, 102 |
+| Longest stall beside the backup, ms | 251, 220, 223 | 500, 195, 301 |
+| Backup, MB/s a node | 42.3, 41.6, 35.9 | 42.4, 38.7, 39.8 |
+| Seconds that the cores waited for their host | 44, 9, 59 | 1, 1, 36 |
+
+No request failed. **Five of the six runs missed 50 ms, and the two worst had the fixes.** The host had other tenants, and 0.7.0 missed it even without a backup, so
+these runs neither show a loss nor rule one out. The worst one came while the cores hardly waited, and its stall of half a second was not traced.
+
 ## Not measured
 
-Nobody timed the main number on cold data, operators' commands, deletions, long chains or a standby's rounds. The first table predates
+Nobody timed the main number at its full size, operators' commands, deletions, long chains or a standby's rounds. The first table predates
 `TTL`'s second read of a key with a deadline.
