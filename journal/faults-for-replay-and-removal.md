@@ -48,5 +48,5 @@ Two missed their triggers, in one run each on crowded cores.
 
 | Case | Why | The project's test |
 |---|---|---|
-| `write-during-replay` | It needs 8 s of unsaved time and 8 s of replay, and no try had both. No stamp was too low | `WriteOrderTest.aWriteDuringTheReplayOfASplitIsStampedAboveThoseOfTheNewHalf`, which fails with the bug planted |
-| `wide-msets` | Even uncontended `MSET`s timed out, and it needs them under 4 s. 0.7.0 was not run beside it, so a slowdown is not ruled out | `ContendedTransactionsTest.wideTransactionsOnTheSameKeysAllCommit`, with 300 ranges behind slow links in place of 4,000 |
+| `write-during-replay` | It needs 8 s of unsaved time and 8 s of replay, and no try had both. No stamp was too low. It missed again later, on four cores where 0.7.0 reached it and failed | `WriteOrderTest.aWriteDuringTheReplayOfASplitIsStampedAboveThoseOfTheNewHalf`, which fails with the bug planted |
+| `wide-msets` | Even uncontended `MSET`s timed out, and it needs them under 4 s. Later, on four cores, it reached its trigger and passed, where 0.7.0 failed. Four uncontended `MSET`s then took 0.9 to 2.0 s, against 0.7 to 0.9 | `ContendedTransactionsTest.wideTransactionsOnTheSameKeysAllCommit`, with 300 ranges behind slow links in place of 4,000 |
