@@ -8,6 +8,9 @@
 
 **Fix.** It counts them in each range that has a disk which the job would fill. The prefix's own ranges would not do, since that disk is then full for other keys too.
 
+**A second fix.** A reader of the first saw that it left out the metadata group, whose followers fall behind on a full disk like any others. With two of its five
+voters dead, a rollback was accepted that would fill a third, and no job could have been cancelled then. The simulator showed the acceptance. That group is now counted too.
+
 **In a mixed cluster** a leader of 0.7.0 checks as before.
 
 **Tests.** `RollbackRoomTest` and `RestoreSpaceTest`. The latter gave all its nodes one id, and now tells them apart.

@@ -75,6 +75,8 @@ public interface MetaLeader {
     /** Hints that tile the span, in key order. The first and last may reach beyond it. */
     List<Route> routes(Span span);
 
+    List<Integer> metaVoters();
+
     /** The ranges' last reported sizes, history included. This walks the whole directory. */
     SizeMap sizes();
 

@@ -29,6 +29,18 @@ class RollbackRoomTest extends RepairFixture {
         assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/0000")).hasMessageContaining("cannot fit");
     }
 
+    @Test
+    void orTheMetadataGroupItsOwn() {
+        formWithOtherKeysOn(1, 2, 3);
+        node(4).process().kill();
+        node(6).disk.use = node(5).disk.use;
+        node(5).disk.use = SimDisk.ROOMY;
+        pass(20);
+        assertThat(cluster.status().metaVoters()).hasSize(5).contains(3, 4, 6);
+
+        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/0000")).hasMessageContaining("cannot fit");
+    }
+
     private void formWithOtherKeysOn(Integer... ids) {
         form(7);
         for (int start = 20; start < KEYS; start += 20) {

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * be as small in a store as in the collection, and overwritten versions are left out.
  *
  * @param replaced the voters of each range whose keys it replaces. There is none if it makes ranges of its own, where there is room
- * @param groups the voters of every range, since a disk that it fills is full for other keys too
+ * @param groups the voters of every range and of the metadata group, since a disk that it fills is full for all of them
  */
 record RestoreSpace(List<NodeStatus> nodes, int replicas, List<List<Integer>> replaced, List<List<Integer>> groups) {
     private static final long MIB = 1 << 20;
@@ -38,8 +38,9 @@ record RestoreSpace(List<NodeStatus> nodes, int replicas, List<List<Integer>> re
                 .filter(node -> node.state() == NodeStatus.State.ACTIVE)
                 .toList();
         int replicas = Math.min(nodes.size(), leader.settings().get(Setting.REPLICATION_FACTOR));
-        List<List<Integer>> groups =
-                votersOf(leader.routes(Span.ALL)).distinct().toList();
+        List<List<Integer>> groups = Stream.concat(Stream.of(leader.metaVoters()), votersOf(leader.routes(Span.ALL)))
+                .distinct()
+                .toList();
         return new RestoreSpace(nodes, replicas, List.of(), groups);
     }
 

@@ -205,6 +205,11 @@ final class JobLeader implements MetaLeader {
     }
 
     @Override
+    public List<Integer> metaVoters() {
+        return control.catalog.directory().metaGroup().voters();
+    }
+
+    @Override
     public SizeMap sizes() {
         return control.catalog.directory().sizes();
     }

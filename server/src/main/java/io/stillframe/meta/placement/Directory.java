@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest that is known of every range. Of two descriptors that overlap, the higher generation wins. It belongs to
- * one loop. Others may ask for routes and sizes, under a lock that only those and a change take.
+ * one loop. Others may ask for routes, sizes and the metadata group, under a lock that only those and a change take.
  */
 public final class Directory {
     /** A range with more requests a second than this is not cold, so it is not merged. */
@@ -83,7 +83,7 @@ public final class Directory {
         return left != null && left.span().end().equals(boundary) ? left : null;
     }
 
-    public DirectoryEntry metaGroup() {
+    public synchronized DirectoryEntry metaGroup() {
         return Objects.requireNonNull(byId.get(RangeDescriptor.META_ID));
     }
 
