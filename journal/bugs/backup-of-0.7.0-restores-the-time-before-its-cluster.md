@@ -16,8 +16,17 @@ and one without is refused. Nothing in an old backup dates the founding. The fie
 **Cost.** `backup list` shows that period of an old full as unproven, and a moment in it at which the cluster [really was empty](really-empty-moment-is-refused.md) is refused.
 A listing reads the manifests of the fulls that reach into it.
 
-**Open,** found by a tester of this fix on real processes. If `backup merge --as-of` of 0.7.0 was given such a moment, its empty full is restored, and the time from there on
-counts as proven. A merged full's id has the time of its state, which `ProvenPast` takes for a job's start. Ignoring those ids was not tried: pruning can leave no other
-evidence, and sound empty moments would then be refused. `EarlierReleasesTest.norDoesAFullThat070MergedOfSuchAMoment` is expected to fail.
+**A second fix,** for two gaps that a tester of the first found on real processes.
 
-Without `--key-file`, `backup list` shows that period of an encrypted full as restorable. A restore has the key, and refuses it.
+- If `backup merge --as-of` of 0.7.0 was given such a moment, its empty full was restored, and the time from there on counted as proven. A merged full's id has the time of
+  its state, which `ProvenPast` took for a job's start. Now that id proves nothing while the full that it was merged from is listed, and its claim needs `formed` like any other.
+- Without `--key-file`, `backup list` showed that period of an encrypted full as restorable, since `formed` was sealed in the configuration. It is now a field of the manifest itself,
+  which 0.7.0 ignores. Doubting every sealed claim also worked, but listed the past of each new encrypted full as unproven.
+
+`EarlierReleasesTest` has both, and sound merged fulls with and without their inputs. **Cost:** while its base is listed, an empty full that 0.7.0 merged of a moment between the
+founding and the first backup is refused, as that moment of the base is.
+
+**Open** once the base is deleted or damaged (`alsoOnceItsBaseIsDeleted` is expected to fail). Take two clusters of 0.7.0 that have never held a key, one formed before a moment and one after it. Take a full with
+history of each, merge that moment, and delete the base. What is left differs only in ids: the merged id holds a hash of the base's, and neither manifest nor configuration dates the
+founding. So a reader must restore both or refuse both. It restores them, because that is also what pruning leaves of every sound empty cluster, while the wrong one
+takes a merge by hand of a time before the cluster. Ignoring all merged ids would refuse the sound ones.

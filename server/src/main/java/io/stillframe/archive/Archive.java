@@ -304,7 +304,7 @@ public final class Archive implements AutoCloseable {
     private Contents withConfirmedPast(Contents listed, long earliest) {
         return ProvenPast.confirmed(listed, earliest, full -> {
             try {
-                return Configuration.mayPrecedeFounding(manifests.get(full.id()), keys);
+                return !manifests.get(full.id()).formed();
             } catch (ArchiveException unreadable) {
                 return true;
             }

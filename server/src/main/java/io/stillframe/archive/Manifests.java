@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.destination.ArchiveException;
@@ -356,6 +357,7 @@ final class Manifests {
         }
         RestoreNote.completeAllIn(tree);
         ((ObjectNode) tree).putIfAbsent("configuration", NullNode.getInstance());
+        ((ObjectNode) tree).putIfAbsent("formed", BooleanNode.FALSE);
         return CheckedJson.bind(name, tree, Manifest.class);
     }
 

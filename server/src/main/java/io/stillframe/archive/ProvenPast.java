@@ -30,15 +30,16 @@ final class ProvenPast {
     static long start(List<BackupSummary> backups, long earliest, Predicate<BackupSummary> hasSoundPast) {
         long firstJob = backups.stream()
                 .map(BackupSummary::id)
+                .filter(id -> !MergeId.isMerged(id))
                 .min(Comparator.naturalOrder())
                 .map(Layout::startOf)
-                .orElse(0L);
+                .orElse(Long.MAX_VALUE);
         long firstVersions = backups.stream()
                 .filter(backup -> backup.versions() > 0)
                 .findFirst()
                 .map(BackupSummary::asOf)
                 .orElse(Long.MAX_VALUE);
-        long start = Math.min(firstJob, firstVersions);
+        long start = firstMergeWithoutBase(backups, Math.min(firstJob, firstVersions));
         return start <= earliest
                 ? earliest
                 : backups.stream()
@@ -46,6 +47,22 @@ final class ProvenPast {
                         .filter(hasSoundPast)
                         .mapToLong(BackupSummary::firstRestorable)
                         .reduce(start, Math::min);
+    }
+
+    /**
+     * A merged full's id has the time of its state, which may be any that its base covered. So it proves nothing while the
+     * base is there to be judged. After that it is taken at its word, since pruning leaves a sound one no other proof.
+     */
+    private static long firstMergeWithoutBase(List<BackupSummary> backups, long latest) {
+        return backups.stream()
+                .takeWhile(backup -> backup.asOf() < latest)
+                .map(BackupSummary::id)
+                .filter(MergeId::isMerged)
+                .filter(id ->
+                        backups.stream().noneMatch(base -> base.startsChain() && MergeId.isMergedFrom(id, base.id())))
+                .findFirst()
+                .map(Layout::startOf)
+                .orElse(latest);
     }
 
     /**
@@ -61,7 +78,6 @@ final class ProvenPast {
                     backup.clusterId(), id -> start(timeline.backupsOf(id), earliest, _ -> false));
             boolean unfounded = backup.soundPast()
                     && Math.max(earliest, backup.firstRestorable()) < proven
-                    && !MergeId.isMerged(backup.id())
                     && mayPrecedeFounding.test(backup);
             backups.add(unfounded ? backup.withoutSoundPast() : backup);
         }

@@ -20,6 +20,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -141,15 +142,72 @@ class EarlierReleasesTest {
 
     @Test
     void norDoesAFullThat070MergedOfSuchAMoment() {
+        addMerged(add(archive, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_7_0), 14, OF_0_7_0);
+
+        assertThatThrownBy(() -> archive.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
+        assertThatThrownBy(() -> archive.state(15 * SECOND, null, true)).hasMessageContaining("there are no keys");
+        assertThat(archive.verifiedContents().restorable()).containsExactly(period(20 * SECOND, 20 * SECOND));
+    }
+
+    @Test
+    void alsoOnceItsBaseIsDeleted() {
         String base = add(archive, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_7_0);
-        String merged = MergeId.create(base, 14 * SECOND, new Random(1));
-        History.backUpExactly(
-                archive, new BackupSpec(merged, CLUSTER, Kind.FULL, 0, 14 * SECOND, List.of(), OF_0_7_0), List.of());
+        addMerged(base, 14, OF_0_7_0);
+        add(archive, 30, Kind.FULL, 0, 30, OF_0_7_0);
+        delete(base);
 
         Throwable refusal = catchThrowable(() -> archive.state(14 * SECOND, null, true));
 
         KnownIssue.expectedToFail(
                 "a refusal", () -> assertThat(refusal).as("a refusal").isNotNull());
+    }
+
+    @Test
+    void aMergedFullOfAClusterThatWasEmptyIsRestoredWithOrWithoutItsInputs() {
+        String base = add(archive, 10, Kind.FULL, 0, 10, OF_0_7_0);
+        String incremental = add(archive, 20, Kind.INCREMENTAL, 10, 20, OF_0_4);
+        addMerged(base, 20, OF_0_7_0);
+        assertWholeAt(20);
+
+        add(archive, 30, Kind.FULL, 0, 30, OF_0_7_0);
+        delete(base, incremental);
+
+        assertWholeAt(20);
+        assertThat(archive.verifiedContents().unproven()).isEmpty();
+    }
+
+    @Test
+    void aFullThatThisReleaseMergedKeepsTheProofThatItWasMadeOn() {
+        String proof = add(archive, 8, Kind.FULL, 0, 8, OF_0_7_0);
+        addMerged(add(archive, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_7_0), 14, OF_0_5.withSoundPast(true));
+        delete(proof);
+
+        assertWholeAt(14);
+        assertThat(archive.verifiedContents().unproven()).containsExactly(period(10 * SECOND, 14 * SECOND - 1));
+    }
+
+    @Test
+    void aListingWithoutTheKeyPromisesNoMomentThatARestoreRefuses() {
+        Archive withKey = new Archive(destination, History.KEY);
+        add(withKey, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_7_0);
+        assertThat(archive.list()).allMatch(BackupSummary::soundPast);
+
+        assertThatThrownBy(() -> withKey.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
+        assertThat(archive.verifiedContents().restorable()).containsExactly(period(20 * SECOND, 20 * SECOND));
+
+        add(withKey, 30, Kind.FULL_WITH_HISTORY, 10, 30, OF_0_5.withSoundPast(true));
+        assertThat(archive.verifiedContents().unproven()).isEmpty();
+    }
+
+    private void addMerged(String base, int asOf, Configuration configuration) {
+        String id = MergeId.create(base, asOf * SECOND, new Random(1));
+        History.backUpExactly(
+                archive, new BackupSpec(id, CLUSTER, Kind.FULL, 0, asOf * SECOND, List.of(), configuration), List.of());
+    }
+
+    private void delete(String... ids) {
+        archive.deletions().delete(Set.of(ids), Long.MAX_VALUE, Runnable::run);
+        assertThat(archive.list()).extracting(BackupSummary::id).doesNotContain(ids);
     }
 
     private void assertWholeAt(int second) {

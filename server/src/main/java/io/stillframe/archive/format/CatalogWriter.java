@@ -67,7 +67,8 @@ public final class CatalogWriter {
                 storedBytes + stored.storedBytes(),
                 key == null ? null : key.id(),
                 stored,
-                spec.configuration() == null ? null : spec.configuration().stored(spec.id(), key));
+                spec.configuration() == null ? null : spec.configuration().stored(spec.id(), key),
+                spec.configuration() != null && spec.configuration().formed());
     }
 
     private void endEmptyStretch() {

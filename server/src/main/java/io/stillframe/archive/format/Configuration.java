@@ -1,5 +1,6 @@
 package io.stillframe.archive.format;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param schedules each as its cluster stores it
  * @param ranges {@linkplain RangeStarts#pack packed}; only a full backup has them, and none before version 0.5.0
  * @param soundPast in a full, that its cluster had been formed and recovered by its first moment, so one without keys was empty
- * @param formed that {@code soundPast} was checked against the founding. Releases 0.6.0 and 0.7.0 thought only of recoveries
+ * @param formed that {@code soundPast} was checked against the founding. Releases 0.6.0 and 0.7.0 thought only of recoveries.
+ *     It is stored as {@link Manifest#formed}, and not read back here
  * @param unsettled when its timestamps may not have shown the time of day
  * @param lost the periods in which repairs may have lost writes. No incremental takes those out of a state that has them
  */
@@ -32,7 +34,7 @@ public record Configuration(
         List<JsonNode> schedules,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Key ranges,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean soundPast,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean formed,
+        @JsonIgnore boolean formed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UnsettledPeriod> unsettled,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Window> lost) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
@@ -92,19 +94,9 @@ public record Configuration(
 
     /** False if the keys cannot tell. Given none, only a plain full can. */
     public static boolean hasSoundPast(Manifest full, @Nullable Keyring keys) {
-        Configuration saved = ifOpened(full, keys);
-        return saved != null && saved.soundPast;
-    }
-
-    /** Whether the full may reach back before its cluster was formed. False if the keys cannot tell. */
-    public static boolean mayPrecedeFounding(Manifest full, Keyring keys) {
-        Configuration saved = ifOpened(full, keys);
-        return saved != null && !saved.formed;
-    }
-
-    private static @Nullable Configuration ifOpened(Manifest full, @Nullable Keyring keys) {
         EncryptionKey key = keys == null ? null : keys.find(full.keyId());
-        return full.encrypted() && key == null ? null : in(full, key);
+        Configuration saved = full.encrypted() && key == null ? null : in(full, key);
+        return saved != null && saved.soundPast;
     }
 
     /** Null for a backup that has none, such as one of version 0.3.0. */

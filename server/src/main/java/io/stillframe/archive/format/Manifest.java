@@ -1,6 +1,7 @@
 package io.stillframe.archive.format;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A complete backup: its {@link BackupSpec}, its totals, and its catalog, which lists its pieces. Only an
  * encrypted backup has a {@code keyId}.
+ *
+ * @param formed see {@link Configuration#formed}. It is stored here, so that a listing needs no key
  */
 public record Manifest(
         int format,
@@ -23,7 +26,8 @@ public record Manifest(
         long storedBytes,
         @Nullable String keyId,
         Section catalog,
-        @Nullable Key configuration)
+        @Nullable Key configuration,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean formed)
         implements Backup {
     static final int FORMAT_FIRST = 1;
 
@@ -48,6 +52,7 @@ public record Manifest(
                 storedBytes,
                 keyId,
                 catalog,
-                configuration);
+                configuration,
+                formed);
     }
 }
