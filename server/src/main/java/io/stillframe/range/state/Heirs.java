@@ -126,16 +126,16 @@ public final class Heirs {
                         : new RepairPort.FenceSeen(fence.job(), Span.ALL, fence.until()));
     }
 
-    /** When the key's range was last repaired, or 0. An empty period among its fences notes that, through splits and merges. */
-    public static long repairedAt(RangeShape shape, Key key) {
-        long latest = 0;
+    /** Whether the key's range was repaired after that time. An empty period among its fences notes that, through splits and merges. */
+    public static boolean isRepairedSince(RangeShape shape, Key key, long time) {
         for (Fences.Fence fence : shape.fences().all()) {
             if (fence.job() == FenceToken.GATE
                     && fence.since() == fence.until()
+                    && fence.until() > time
                     && fence.span().contains(key)) {
-                latest = Math.max(latest, fence.until());
+                return true;
             }
         }
-        return latest;
+        return false;
     }
 }

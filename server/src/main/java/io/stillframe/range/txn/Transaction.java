@@ -80,7 +80,7 @@ final class Transaction {
 
     /** Its receipt may then have been lost, while its other parts stand. */
     static boolean predatesRepair(Request.Attempt attempt, ReplicaView decider) {
-        return attempt.firstSentAt() < Heirs.repairedAt(decider.shape(), attempt.routingKey());
+        return Heirs.isRepairedSince(decider.shape(), attempt.routingKey(), attempt.firstSentAt());
     }
 
     private boolean takeTurn(ReplicaView view) {
