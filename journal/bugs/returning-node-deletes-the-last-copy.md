@@ -14,6 +14,10 @@ The node was started, as the manual's first step says, and deleted its replica f
 
 A copy for a learner of another range waits for either.
 
+**The fix shut rebooted nodes out**, as its tester showed on real nodes. No leader speaks for the replica that stays, so it waited for every former voter, and one could be down.
+Until then its node took no copies, not even the one that would have deleted the replica. The node now waits for no outdated replica. The replica itself stays on
+probation, and the disk in doubt: otherwise it could vote after the next restart, with a log that may have forgotten.
+
 **Options that lost.**
 
 - Asking whether the right half has a live majority. For some seconds after a loss it seems to, and a node returns within those.
@@ -25,6 +29,6 @@ is alive on other nodes, and has kept or regained this one, beside a half that h
 
 **In a mixed cluster** no entry changes. A node of 0.7.0 deletes as before, and so does any node on the word of a metadata leader of 0.7.0.
 
-**Tests.** `ReshapedInRepairTest`. Three of its cases fail without the fix, and `itKeepsItAlthoughItsOwnRangeIsMovedBackToIt` is expected to fail.
+**Tests.** `ReshapedInRepairTest`. Three of its cases fail without the fix, the two of rebooted nodes without its mending, and `itKeepsItAlthoughItsOwnRangeIsMovedBackToIt` is expected to fail.
 
 **Cost.** Such a replica keeps its disk space until a copy or the metadata leader's word comes, and a move of another range over its keys waits as long. Not timed: no request's path changes.

@@ -21,6 +21,7 @@ import io.stillframe.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,7 +85,34 @@ class ReshapedInRepairTest extends RepairFixture {
     }
 
     @Test
-    void aTransactionThatWasCutIsNotAppliedAgainAfterAMerge() {
+    void aRebootedNodeTakesTheRightHalfAlthoughAVoterFromBeforeTheSplitIsDown() {
+        missASplit(true, TestNode::cutPower);
+        moveOffTheLastNodes(key(0));
+        cluster.call(new Admin.DrainNode(6, false));
+        cluster.until(
+                () -> new Admin.ListRanges(key(50)),
+                list -> !list.ranges().getFirst().replicas().contains(6));
+        node(6).process().kill();
+        node(7).start();
+
+        cluster.call(new Admin.MoveLease(key(50), 7));
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void aRebootedNodeThatKeepsTheLastCopyTakesOtherRanges() {
+        missASplit(true, TestNode::cutPower);
+        moveOffTheLastNodes(key(0));
+        destroy(5, 6);
+        node(7).start();
+
+        cluster.call(new Admin.MoveLease(key(100), 7));
+        assertRepairLosesNothing();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTransactionThatWasCutIsNotAppliedAgainAfterAMerge(boolean retryWaitsForALease) {
         form(7);
         Key anchor = Key.of("a");
         Key other = Key.of("z");
@@ -115,11 +143,24 @@ class ReshapedInRepairTest extends RepairFixture {
         cluster.call(new Admin.MergeRanges(key(20)));
         assertThat(unanswered).isNotDone();
         simulator.network().heal();
+        if (retryWaitsForALease) {
+            electSlowlyAfter(4);
+        }
 
         assertThatThrownBy(() -> cluster.await(() -> unanswered))
                 .isInstanceOfSatisfying(
                         StillframeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN));
         assertThat(valueOf(other)).isEqualTo("2");
+    }
+
+    /** A client then knows of a new leader well before that has its lease. */
+    private void electSlowlyAfter(int seconds) {
+        List<SimMachine> machines =
+                cluster.nodes.stream().map(node -> node.process().machine()).toList();
+        machines.forEach(from -> machines.forEach(to -> simulator.network().block(from, to)));
+        pass(seconds);
+        simulator.network().heal();
+        machines.forEach(from -> machines.forEach(to -> simulator.network().setExtraDelay(from, to, 80_000_000)));
     }
 
     private String valueOf(Key key) {
@@ -128,10 +169,14 @@ class ReshapedInRepairTest extends RepairFixture {
 
     /** Node 7 is down while its range is split at key 50, and while the left half leaves it. */
     private void missASplit(boolean leftIsMergedAway) {
+        missASplit(leftIsMergedAway, node -> node.process().kill());
+    }
+
+    private void missASplit(boolean leftIsMergedAway, Consumer<TestNode> stop) {
         form(7);
         place(key(40), 5, 6, 7);
         before = cluster.contents();
-        node(7).process().kill();
+        stop.accept(node(7));
         pass(10);
         cluster.call(new Admin.SplitRanges(List.of(key(50))));
         if (leftIsMergedAway) {

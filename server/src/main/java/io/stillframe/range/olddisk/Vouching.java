@@ -47,7 +47,7 @@ public final class Vouching {
     /** Whether the disk may be old, and some replica has yet to be let in or to catch up. */
     private boolean diskInDoubt;
 
-    /** Whether every replica has been let in, at some time since the node started. */
+    /** Whether every replica but the outdated ones has been let in, at some time since the node started. */
     private boolean allLetIn;
 
     /** Whether the replicas have settled, and {@link #onSettled} has yet to run. */
@@ -126,7 +126,7 @@ public final class Vouching {
         unsettled.values().removeIf(Probation::isSettled);
         boolean awaitsBirths = unborn.awaitsBirths();
         if (diskInDoubt || !allLetIn) {
-            allLetIn |= unsettled.values().stream().allMatch(Probation::isOver);
+            allLetIn |= unsettled.values().stream().noneMatch(Probation::holdsUpNode);
             if (unsettled.isEmpty() && !(diskInDoubt && awaitsBirths)) {
                 diskInDoubt = false;
                 settlementDue = true;

@@ -343,6 +343,7 @@ public final class Lifecycle implements Applier.Listener {
             replica.onLaterDescriptor(current);
         } else if (keepSplitOff && hasKeysBeyond(current, replica)) {
             outdated.put(replica.id, current);
+            replica.probation.onOutdated();
         } else {
             destroy(replica, sameRange ? Tombstone.at(current.generation()) : Tombstone.MERGED_AWAY);
         }
