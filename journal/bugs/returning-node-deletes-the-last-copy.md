@@ -12,7 +12,7 @@ The node was started, as the manual's first step says, and deleted its replica f
 - The directory shows that no range over those keys has the node as a voter. Those ranges then moved away with all their copies.
 - A later range that has the node as a voter offers it a copy. Such a range may need the node for its majority.
 
-A copy for a learner of another range waits for either.
+A copy for a learner waits for either, also one of the replica's own range: repairs of placement bring that back when few nodes are left.
 
 **The fix shut rebooted nodes out**, as its tester showed on real nodes. No leader speaks for the replica that stays, so it waited for every former voter, and one could be down.
 Until then its node took no copies, not even the one that would have deleted the replica. The node now waits for no outdated replica. The replica itself stays on
@@ -24,11 +24,12 @@ probation, and the disk in doubt: otherwise it could vote after the next restart
 - Keeping only the keys beyond the descriptor. A replica's start never changes, and its log and state belong to the id that the left half still has. It needs a new kind of stored replica, and a new format.
 - Refusing every copy until the metadata leader has spoken. Ranges would then stay short of a majority while that group is down.
 
-**What is open.** A copy still erases the whole stale replica if it is of the replica's own range, or of one that has the node as a voter. That takes a half that
-is alive on other nodes, and has kept or regained this one, beside a half that has lost its majority.
+**What is open.** A copy still erases the whole stale replica if its range has the node as a voter. So does a copy of the replica's own range, if the node has not heard since
+its start that it had left that range: the proof is only in memory. Both take a part that is alive on other nodes, beside one that has lost its majority.
+A learner's descriptor could stand in for the lost proof, but the node would seldom ask the directory about such a replica, and ordinary moves would wait for minutes.
 
 **In a mixed cluster** no entry changes. A node of 0.7.0 deletes as before, and so does any node on the word of a metadata leader of 0.7.0.
 
-**Tests.** `ReshapedInRepairTest`. Three of its cases fail without the fix, the two of rebooted nodes without its mending, and `itKeepsItAlthoughItsOwnRangeIsMovedBackToIt` is expected to fail.
+**Tests.** `ReshapedInRepairTest`. Three of its cases fail without the fix, the two of rebooted nodes without its mending, and `itKeepsItAlthoughItRestartsWhileItsOwnRangeIsMovedBackToIt` is expected to fail.
 
-**Cost.** Such a replica keeps its disk space until a copy or the metadata leader's word comes, and a move of another range over its keys waits as long. Not timed: no request's path changes.
+**Cost.** Such a replica keeps its disk space until a copy or the metadata leader's word comes, and a move over its keys waits as long. If its own range is on the way back, that word can take five minutes. Not timed: no request's path changes.

@@ -38,9 +38,10 @@ class ReshapedInRepairTest extends RepairFixture {
         assertRepairLosesNothing();
     }
 
-    @Test
-    void itKeepsItAlthoughTheMergedLeftHalfIsMovedToIt() {
-        loseTheRightHalfButForAStaleNode(true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itKeepsItAlthoughTheLeftHalfIsMovedToIt(boolean leftIsMergedAway) {
+        loseTheRightHalfButForAStaleNode(leftIsMergedAway);
         moveLeftHalfToTheStaleNode();
 
         assertRepairLosesNothing();
@@ -50,9 +51,13 @@ class ReshapedInRepairTest extends RepairFixture {
     }
 
     @Test
-    void itKeepsItAlthoughItsOwnRangeIsMovedBackToIt() {
+    void itKeepsItAlthoughItRestartsWhileItsOwnRangeIsMovedBackToIt() {
         loseTheRightHalfButForAStaleNode(false);
         moveLeftHalfToTheStaleNode();
+        TestNode stale = node(7);
+        stale.process().kill();
+        stale.start();
+        pass(15);
         repair(new RepairRanges(lost, null, null, false, true, true, false));
 
         List<Key> keys = cluster.contents().stream().map(Version::key).toList();
@@ -71,6 +76,34 @@ class ReshapedInRepairTest extends RepairFixture {
         assertThat(cluster.await(node(7).ranges()::replicas))
                 .map(replica -> replica.route().range())
                 .noneMatch(range -> range.holdsKeys() && range.span().contains(key(50)));
+    }
+
+    @Test
+    void theLeftHalfComesBackOnceTheRightHalfHasMovedAway() {
+        missASplit(false);
+        cluster.set("replication.dead-after", "1h");
+        List<TestNode> others = List.of(node(5), node(6));
+        others.forEach(node -> node.process().kill());
+        node(7).start();
+        pass(15);
+        moveLeftHalfToTheStaleNode();
+        others.forEach(node -> simulator.network().block(node.process().machine(), machine(7)));
+        others.forEach(TestNode::start);
+        pass(3);
+        node(7).process().pause(Duration.ofSeconds(8).toNanos());
+        pass(5);
+        cluster.call(new Admin.MoveLease(key(50), 2));
+        assertThat(rangeAt(key(50)).replicas()).doesNotContain(7);
+        assertThat(rangeAt(key(40)).learners()).contains(7);
+        pass(310);
+
+        assertThat(cluster.await(node(7).ranges()::replicas))
+                .map(replica -> replica.route().range())
+                .noneMatch(range -> range.holdsKeys() && range.span().contains(key(50)));
+        simulator.network().heal();
+        pass(30);
+        cluster.call(new Admin.MoveLease(key(40), 7));
+        assertThat(cluster.contents()).isEqualTo(before);
     }
 
     @ParameterizedTest
@@ -163,6 +196,10 @@ class ReshapedInRepairTest extends RepairFixture {
         machines.forEach(from -> machines.forEach(to -> simulator.network().setExtraDelay(from, to, 80_000_000)));
     }
 
+    private Admin.RangeInfo rangeAt(Key key) {
+        return cluster.call(new Admin.ListRanges(key)).ranges().getFirst();
+    }
+
     private String valueOf(Key key) {
         return new String(cluster.await(() -> cluster.client.get(key)).value(), UTF_8);
     }
@@ -191,9 +228,7 @@ class ReshapedInRepairTest extends RepairFixture {
         cluster.call(new Admin.MoveLease(key, 4));
         cluster.call(new Admin.MoveLease(key, 1));
         pass(2);
-        assertThat(cluster.call(new Admin.ListRanges(key)).ranges().getFirst().replicas())
-                .contains(1, 4)
-                .doesNotContain(7);
+        assertThat(rangeAt(key).replicas()).contains(1, 4).doesNotContain(7);
     }
 
     private void loseTheRightHalfButForAStaleNode(boolean leftIsMergedAway) {

@@ -282,7 +282,7 @@ public final class CopyReceiver {
         if (votes) {
             lifecycle.makeWayFor(range);
         }
-        boolean clear = true;
+        boolean clear = votes || !lifecycle.keepsKeysBeyond(range);
         for (Replica other : replicas.overlapping(range)) {
             boolean awaited = lifecycle.isAwaitedByLeft(other)
                     && other.start.equals(range.span().start());

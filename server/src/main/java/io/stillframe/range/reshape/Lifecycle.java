@@ -341,6 +341,10 @@ public final class Lifecycle implements Applier.Listener {
                 : replica.isQuiet() && hasTakenIn(current, replica) && !isAwaitedByLeft(replica);
         if (!obsolete) {
             replica.onLaterDescriptor(current);
+            if (sameRange && !keepSplitOff && current.learners().contains(node.id())) {
+                // The range has come back, and its copy may be waiting for this.
+                retireIfOutdated(replica);
+            }
         } else if (keepSplitOff && hasKeysBeyond(current, replica)) {
             outdated.put(replica.id, current);
             replica.probation.onOutdated();
@@ -352,11 +356,27 @@ public final class Lifecycle implements Applier.Listener {
     /** Deletes the replicas in the way of a later range that needs this node's vote, if they were known to be obsolete. */
     public void makeWayFor(RangeDescriptor range) {
         for (Replica other : replicas.overlapping(range)) {
-            RangeDescriptor proof = outdated.get(other.id);
-            if (proof != null && range.generation() > other.shape().generation()) {
-                retireIfObsolete(other, proof, false);
+            if (range.generation() > other.shape().generation()) {
+                retireIfOutdated(other);
             }
         }
+    }
+
+    private void retireIfOutdated(Replica replica) {
+        RangeDescriptor proof = outdated.get(replica.id);
+        if (proof != null) {
+            retireIfObsolete(replica, proof, false);
+        }
+    }
+
+    /** Whether this node has left the range once, and kept its replica for keys which a copy of it would erase. */
+    public boolean keepsKeysBeyond(RangeDescriptor range) {
+        Replica replica = replicas.get(range.id());
+        RangeDescriptor proof = outdated.get(range.id());
+        return replica != null
+                && proof != null
+                && proof.generation() > replica.shape().generation()
+                && hasKeysBeyond(range, replica);
     }
 
     /** Whether the replica has keys that were split off on the way to a later descriptor. */
