@@ -4,6 +4,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindLeaders;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
@@ -12,6 +13,7 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,9 +43,16 @@ record Blinds(KeySet readable) {
     Locate.@Nullable Reply answerInstead(Call<?> call, int node) {
         if (call instanceof Locate(Key key, int _) && !readable.contains(key)) {
             return new Locate.Reply(
-                    List.of(madeUp(new Span(key, key.next()), node), madeUp(readable.gapAt(key), node)), Map.of());
+                    List.of(madeUp(narrowestAround(key), node), madeUp(readable.gapAt(key), node)), Map.of());
         }
         return null;
+    }
+
+    /** A client uses a route's end as a key, and asks for its route in turn. So no bound may be longer than a key. */
+    private static Span narrowestAround(Key key) {
+        return key.length() < Limits.KEY_BYTES_MAX
+                ? new Span(key, key.next())
+                : Span.ofPrefix(Key.of(Arrays.copyOf(key.bytes(), Limits.KEY_BYTES_MAX)));
     }
 
     Response screen(Request request, Response response) {

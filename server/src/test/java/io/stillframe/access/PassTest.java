@@ -12,6 +12,8 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindLeaders;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
+import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.Now;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
@@ -32,6 +34,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PassTest {
     private static final Key OWN = Key.of("m/1");
@@ -123,6 +127,21 @@ class PassTest {
         assertThat(pass.call(new FindLeaders(List.of(OWN, OTHER)), Role.READ, 1, Runnable::run, terms)
                         .resultNow())
                 .isEqualTo(new FindLeaders.Reply(List.of(3L, 0L), List.of(1, 0)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Limits.KEY_BYTES_MAX - 1, Limits.KEY_BYTES_MAX, Limits.KEY_BYTES_MAX + 1})
+    void theRoutesOfALongHiddenKeyHaveBoundsThatAClientMaySend(int length) {
+        Key hidden = Key.of("c".repeat(length));
+        Locate.Reply reply = (Locate.Reply)
+                pass.call(new Locate(hidden, 1), Role.READ, 1, Runnable::run, () -> completedFuture("secret"))
+                        .resultNow();
+
+        assertThat(reply.routes()).map(route -> route.range().span()).hasSize(2).allSatisfy(span -> {
+            assertThat(span.contains(hidden)).isTrue();
+            assertThat(span.contains(OWN)).isFalse();
+            assertThat(Math.max(span.start().length(), span.end().length())).isLessThanOrEqualTo(Limits.KEY_BYTES_MAX);
+        });
     }
 
     @Test
