@@ -16,3 +16,18 @@ tester of the fixes to clients showed that a client which is busy for longer sen
 would make each stop wait out its limit for idle pools, and only move the limit.
 
 **Cost.** A stopping node's Redis port closes 200 ms earlier. A stop takes up to 3 s longer if a command hangs.
+
+## Long pipelines
+
+**Found by** a tester of clients, on real processes. Pipelines of 300 transactions were cut after the 3 s, with one or two applied and unanswered.
+
+**Cause.** Transactions across groups on the same keys run one after another. The node went on starting those that it had read until it exited.
+
+**Fix.** After 3 s, commands that still wait for their turn get `UNAVAILABLE`, and those that are running get another 3 s. Waiting for the whole pipeline
+would have no bound. In three stops the tester's script had found nine counters ahead of their last reply, and now found none.
+
+**A mixed cluster.** Each node closes its own connections.
+
+**Test.** `ClosingTest.aNodeThatStopsRefusesTheRestOfALongPipelineAndAnswersWhatItHasApplied`.
+
+**Cost.** A stop takes up to 3 s longer again if a command hangs.

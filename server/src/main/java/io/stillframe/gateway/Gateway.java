@@ -110,7 +110,7 @@ public final class Gateway implements AutoCloseable {
 
     /**
      * Takes no more connections, and commands only from those that have begun a transaction, until it ends. Completes once
-     * all that were started have been answered. Each connection gets at most these times for the two stages.
+     * all that were started have been answered. {@link RedisConnection#finish} says how the times bound that.
      */
     public CompletableFuture<Void> finish(Duration forTransaction, Duration forReplies) {
         finishing = true;

@@ -32,7 +32,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private static final int CHECKS_PER_STALL_TIMEOUT = 4;
 
     /** The stages of a graceful stop: no more commands are taken, and then all that were have been answered. */
-    private record Stop(CompletableFuture<Void> tookLast, CompletableFuture<Void> answered) {}
+    private record Stop(CompletableFuture<Void> tookLast, CompletableFuture<Void> answered) {
+        CompletableFuture<Void> answeredWithin(Duration time) {
+            return answered.copy().orTimeout(time.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
 
     private final Channel channel;
     private final ConnectionMemory memory;
@@ -113,7 +117,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     /**
      * Lets a transaction end, then starts no more commands, and answers the others. So a library that moves its
-     * unanswered commands to a new connection repeats none, and parts none from its WATCH or MULTI.
+     * unanswered commands to a new connection repeats none, and parts none from its WATCH or MULTI. Commands that still
+     * wait for their turn after {@code forReplies} are refused, and those that are running get as long again.
      */
     CompletableFuture<Void> finish(Duration forTransaction, Duration forReplies) {
         Stop begun = new Stop(new CompletableFuture<>(), new CompletableFuture<>());
@@ -126,7 +131,13 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         return begun.tookLast
                 .completeOnTimeout(null, forTransaction.toNanos(), TimeUnit.NANOSECONDS)
                 .thenRunAsync(this::pump, channel.eventLoop())
-                .thenCompose(_ -> begun.answered.copy().orTimeout(forReplies.toNanos(), TimeUnit.NANOSECONDS));
+                .thenCompose(_ -> begun.answeredWithin(forReplies))
+                .exceptionallyComposeAsync(
+                        _ -> {
+                            scheduler.close();
+                            return begun.answeredWithin(forReplies);
+                        },
+                        channel.eventLoop());
     }
 
     private boolean takesCommands() {

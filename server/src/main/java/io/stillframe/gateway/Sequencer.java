@@ -24,7 +24,8 @@ final class Sequencer {
     /** Each operation is compared with all of them, and each may bring a large page. */
     private static final int SPANS_MAX = 16;
 
-    private static final Reply CLOSED = new Reply.Failure("UNAVAILABLE the connection has closed");
+    private static final Reply CLOSED =
+            new Reply.Failure("UNAVAILABLE the connection is closing, so the command was not run");
 
     private final Backend backend;
     private final Map<Key, KeyLane> lanes = new HashMap<>();
@@ -54,7 +55,7 @@ final class Sequencer {
         startReady();
     }
 
-    /** What has not started by now never does. Its client has gone, and may be writing the same keys anew. */
+    /** What has not started by now never does. Its node is stopping, or its client has gone and may be writing the same keys anew. */
     void close() {
         closed = true;
     }

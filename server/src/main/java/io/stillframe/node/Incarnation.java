@@ -39,7 +39,7 @@ final class Incarnation {
     /** For a Redis client to get from WATCH or MULTI to EXEC. */
     private static final Duration TRANSACTION_MAX = Duration.ofSeconds(5);
 
-    /** For the Redis commands under way. It is enough for a failover. */
+    /** For the Redis commands under way, and once more for those that are running by then. It is enough for a failover. */
     private static final Duration FINISH_MAX = Duration.ofSeconds(3);
 
     /** Time for clients to be redirected to the new leaseholders, and for answers on their way to get out. */

@@ -218,6 +218,24 @@ class ClosingTest {
         }
     }
 
+    @Test
+    void aNodeThatStopsRefusesTheRestOfALongPipelineAndAnswersWhatItHasApplied() throws Exception {
+        try (TestGateway server = new TestGateway(backend, limits, null);
+                RawClient client = server.connect()) {
+            client.send("MSET a 1 b 1\r\nMSET a 2 b 2\r\nPING\r\n");
+            GatewayTest.await(() -> backend.calls.get() == 1);
+            Duration forReplies = Duration.ofMillis(1);
+            server.gateway.finish(FOR_EVER, forReplies).exceptionally(_ -> null).join();
+            backend.letGo.complete(null);
+
+            assertThat(client.reply()).isEqualTo("+OK");
+            assertThat(client.reply()).startsWith("-UNAVAILABLE");
+            assertThat(client.reply()).isEqualTo("+PONG");
+            assertThat(client.isClosedByServer()).isTrue();
+            assertThat(backend.calls).hasValue(1);
+        }
+    }
+
     /** A library would send the rest on a new connection, where nothing guards it or holds it together. */
     @ParameterizedTest
     @CsvSource(
