@@ -9,7 +9,8 @@ behind.
 
 **Fix.** The cursor keeps the time of the last pass that left nothing behind. See [the design](../breaks-in-history.md).
 
-**In a mixed cluster** cursors keep the format of 0.7.0, so the fault can show until the upgrade ends.
+**In a mixed cluster** cursors keep the format of 0.7.0, so the fault can show until the upgrade ends. A tester of clients met it there on real processes, and
+`ChangeFeedTest.norDoesItBeforeAnUpgrade` shows it.
 
 **Test.** `ChangeFeedTest`.
 

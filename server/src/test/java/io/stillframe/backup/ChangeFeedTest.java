@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.client.AsyncClient;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ErrorCode;
@@ -183,6 +185,18 @@ class ChangeFeedTest extends ClusterFixture {
 
     @Test
     void resolvedNeverLiesInTheMiddleOfARestore() {
+        assertResolvedSkipsARestore();
+    }
+
+    @Test
+    void norDoesItBeforeAnUpgrade() {
+        cluster.nodes.getLast().release = Release.V0_7_0;
+        cluster = cluster.replace(new Admin.Init());
+
+        KnownIssue.expectedToFail("resolved beside a restore", this::assertResolvedSkipsARestore);
+    }
+
+    private void assertResolvedSkipsARestore() {
         backUpAndDeleteAPrefix(4000);
         Consumer consumer = new Consumer(Span.ALL, 30);
         long before = consumer.catchUp().resolved();
@@ -193,7 +207,7 @@ class ChangeFeedTest extends ClusterFixture {
         long after = cluster.await(cluster.client::now);
 
         for (ChangePage page = consumer.next(); page.resolved() < after; page = consumer.next()) {
-            assertThat(page.resolved()).isEqualTo(before);
+            assertThat(page.resolved()).as("resolved beside a restore").isEqualTo(before);
         }
         assertThat(consumer.given).hasSize(200);
     }

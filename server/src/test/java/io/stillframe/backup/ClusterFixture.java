@@ -13,7 +13,7 @@ abstract class ClusterFixture {
     final Simulator simulator = new Simulator(Long.getLong("sim.seed", 1));
     final MemoryDestination destination = new MemoryDestination();
     final Archive archive = new Archive(destination, null);
-    final TestCluster cluster = new TestCluster(simulator, "a", 3, destination);
+    TestCluster cluster = new TestCluster(simulator, "a", 3, destination);
 
     TestCluster anotherCluster(String name, int size) {
         return new TestCluster(simulator, name, size, destination);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.api.ScheduleCalls;
@@ -22,6 +23,7 @@ import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Scanned;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
@@ -85,6 +87,30 @@ class UpgradeGateTest {
         assertThat(cluster.nodes).noneMatch(this::isUpgraded);
         assertThat(List.of(cluster.get("a"), cluster.get("b"), cluster.get("c")))
                 .containsExactly("-1", "1", "x");
+    }
+
+    @Test
+    void aWriteAtTheEdgeOfItsOwnScanCommitsOnceTheUpgradeEnds() {
+        found(Release.V0_7_0);
+        cluster.awaitServing();
+        cluster.call(new Admin.SplitRanges(List.of(Key.of("b"))));
+        Scanned scanned = new Scanned(
+                Span.ofPrefix(Key.of("a")), cluster.result(cluster.client().now()));
+        List<Step> steps = List.of(new Step.Increment(Key.of("a"), -1), new Step.Increment(Key.of("b"), 1));
+        Write write = new Write(List.of(), steps, false).withAnchor(Key.of("b")).withScans(List.of(scanned));
+        Throwable before = catchThrowable(() -> cluster.result(cluster.client().write(write)));
+        KnownIssue.expectedToFail(
+                "held some of its keys", () -> assertThat(before).isNull());
+
+        CompletableFuture<?> waiting = cluster.client().write(write);
+        cluster.runFor(Duration.ofSeconds(1));
+        TestNode last = cluster.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        cluster.result(waiting);
+
+        assertThat(List.of(cluster.get("a"), cluster.get("b"))).containsExactly("-1", "1");
     }
 
     @Test
