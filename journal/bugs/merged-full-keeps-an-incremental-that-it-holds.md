@@ -20,6 +20,6 @@ it traded one way of failing for another, to save one incremental in each collec
 **Also lost.** Waiting for the incremental's end delays the proof further. Merging as of the last complete incremental keeps as many bytes as before.
 
 **Another failure, seen once.** An incremental overtook a wider round, the schedule let go of that round's history, and the round failed after storing one file of 115 kB.
-Such files go with a later fold. These were still there when the run dropped the schedule about 15 s later, and then nothing deletes them. We did not find out why those folds left them.
+That file was still there when the run dropped the schedule. [A drop now deletes such files](dropped-schedule-leaves-its-unfinished-rounds.md).
 
 **Test.** Only that run. [The journal of merged fulls](../merged-fulls.md#as-of-an-incrementals-time) lists the results.

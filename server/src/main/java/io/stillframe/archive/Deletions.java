@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Every way in which backups and their files leave a collection. The rules of {@link Archive} apply. */
@@ -131,6 +132,15 @@ public final class Deletions {
     /** Deletes the files of a job that has failed or was cancelled, and counts them. */
     public int discard(String backupId) {
         return eraser.discard(backupId);
+    }
+
+    /** The same for those of the chosen ids that have no manifest, if the cluster may delete here. */
+    public void discardUnfinished(String clusterId, Predicate<String> chosen) {
+        if (Ownership.mayDelete(inventory.head(), clusterId)) {
+            unfinished().stream()
+                    .filter(chosen.and(id -> !eraser.hasManifestThatCounts(id)))
+                    .forEach(eraser::discard);
+        }
     }
 
     /** Deletes data without a manifest on an operator's word. If its job still runs, that job fails. */

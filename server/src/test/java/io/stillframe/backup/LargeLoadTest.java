@@ -152,6 +152,16 @@ class LargeLoadTest extends ClusterFixture {
     }
 
     @Test
+    void droppingTheScheduleDeletesTheRowsThatItHadExported() {
+        startUntilPartlySaved();
+
+        cluster.call(new ScheduleCalls.DropSchedule(1));
+        pass(15);
+
+        assertThat(archive.deletions().unfinished()).isEmpty();
+    }
+
+    @Test
     void pausingTheScheduleOpensTheKeys() {
         JobInfo job = startUntilPartlySaved();
 

@@ -1,6 +1,7 @@
 package io.stillframe.backup.continuous;
 
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.jobs.LoadedRows;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -14,6 +15,14 @@ public final class OpeningIds {
 
     static String of(String clusterId, LoadedRows rows) {
         return Layout.idAt(rows.at()) + clusterId + "-load" + rows.job() + "-" + rows.at();
+    }
+
+    /** Whether it is such an incremental of this cluster, or one of its rounds. No job has a row for either. */
+    public static boolean isRoundOrOpening(String backupId, String clusterId) {
+        RoundId round = RoundId.parse(backupId);
+        return round == null
+                ? jobOf(backupId, clusterId).isPresent()
+                : round.clusterId().equals(clusterId);
     }
 
     /** The job of this cluster whose rows the backup is for, if it is such an incremental. */

@@ -4,7 +4,6 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.SetupException;
-import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.continuous.OpeningIds;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,9 +149,7 @@ record Supply(
      * One that only lacks its entry in the log is read instead.
      */
     private static void barRounds(Archive archive, String clusterId) {
-        Predicate<String> unpublished = id -> Stream.ofNullable(RoundId.parse(id))
-                        .anyMatch(round -> round.clusterId().equals(clusterId))
-                || OpeningIds.jobOf(id, clusterId).isPresent();
+        Predicate<String> unpublished = id -> OpeningIds.isRoundOrOpening(id, clusterId);
         try {
             List<String> unfinished = archive.deletions().unfinished();
             Set<String> complete = Set.copyOf(archive.beyondTheLog());

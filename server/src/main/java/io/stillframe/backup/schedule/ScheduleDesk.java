@@ -136,6 +136,15 @@ final class ScheduleDesk {
         if (id < 1 || id > store.lastId()) {
             throw noSuchSchedule(id);
         }
+        Schedule schedule = store.find(id);
+        if (schedule != null && schedule.continuous()) {
+            new DroppedRounds(
+                            term,
+                            store,
+                            schedule.location(),
+                            store.reachOf(schedule).saved())
+                    .discardSoon();
+        }
         store.delete(id);
         return completedFuture(new Call.Ok());
     }
