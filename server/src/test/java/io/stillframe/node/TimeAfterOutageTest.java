@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
@@ -285,6 +286,36 @@ class TimeAfterOutageTest {
 
     @Test
     void untilAllAreUpgradedAStartOutlastsWhateverTheClocksShowed() {
+        TestCluster mixed = mixed();
+        long shown = mixed.clocksOfWriters().getFirst().stamp();
+
+        comeBackWithSlowClocks(mixed);
+
+        assertThat(mixed.put("k", "later")).isGreaterThan(shown);
+    }
+
+    @Test
+    void soDoesAStartThatEndsTheUpgrade() {
+        TestCluster mixed = mixed();
+        long shown = mixed.clocksOfWriters().getFirst().stamp();
+        for (TestNode node : mixed.nodes) {
+            node.cutPower();
+            node.machine.setWallError(Duration.ofHours(-1));
+            node.release = Release.CURRENT;
+        }
+        mixed.nodes.forEach(TestNode::start);
+        // The upgrade ends while this start waits, so the next one knows of that before it asks for the time.
+        mixed.runFor(Duration.ofSeconds(3));
+
+        comeBackWithSlowClocks(mixed);
+
+        long written = mixed.put("k", "later");
+        KnownIssue.expectedToFail(
+                "to be greater than", () -> assertThat(written).isGreaterThan(shown));
+    }
+
+    /** Its third node runs 0.7.0, and its last seconds are on no disk. */
+    private static TestCluster mixed() {
         TestCluster mixed = new TestCluster();
         for (int release : List.of(Release.CURRENT, Release.CURRENT, Release.V0_7_0)) {
             mixed.add("").release = release;
@@ -294,11 +325,7 @@ class TimeAfterOutageTest {
         mixed.call(new Admin.Init());
         mixed.set("replication.check-rate", "16KiB");
         mixed.runFor(Duration.ofSeconds(27));
-        long shown = mixed.clocksOfWriters().getFirst().stamp();
-
-        comeBackWithSlowClocks(mixed);
-
-        assertThat(mixed.put("k", "later")).isGreaterThan(shown);
+        return mixed;
     }
 
     /** The fourth node's, by a question to all nodes or to one range. */
