@@ -17,7 +17,7 @@ The last fix alone would strand a disk that has only live keys and is just above
 (`aLeaderGivesUpItsBallastForDeletesAndNotForOtherWrites`).
 
 **On real nodes,** with eight pipelining clients and a kill at the fullest point, once each: the lone node deleted all keys, kept at least 14 MiB free, and took writes again.
-A disk of 512 MiB beside two of 3 GiB kept at least 34 MiB. Disks under 512 MiB were not tried, and what they keep may be less than a step of collection needs.
+A disk of 512 MiB beside two of 3 GiB kept at least 34 MiB. A lone disk of 256 MiB still filled, in one run with keys of 1,000 bytes: deletes were refused at 26 MiB free, the retention was cut, and the node exited 20 s later. That is open, and has no test.
 
 | Option | Why not |
 |---|---|

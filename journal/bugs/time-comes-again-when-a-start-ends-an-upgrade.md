@@ -5,8 +5,8 @@
 **Found by** reading, and shown on real processes by a tester of fixes.
 
 **How it showed.** Two of three nodes were upgraded from 0.7.0, and the third led the only range. A client read `SF.NOW`. All nodes lost power, and started on 0.7.1
-with wall clocks an hour slow. The next write was stamped 2.9 s below that `SF.NOW`.
-A run in which the third node came back on 0.7.0 failed too. The 20 s hold [only if an upgraded node leads the change](../time-after-an-outage.md#in-a-mixed-cluster).
+with wall clocks an hour slow. In two runs of three the next write was stamped below that `SF.NOW`, by 2.9 and 4.3 s.
+A run in which the third node came back on 0.7.0, and led the change, failed too. The 20 s hold [only if an upgraded node leads the change](../time-after-an-outage.md#in-a-mixed-cluster).
 
 **Cause.** `TimelineChange.shownAheadNanos` waits 1 s in place of 20 if the upgrade has ended. But it can end during that very start, after 0.7.0 has shown times that no disk has.
 By reading, `TimeSaves` has the same gap on a node that has not heard of the upgrade's end.
