@@ -17,7 +17,7 @@ The last fix alone would strand a disk that has only live keys and is just above
 (`aLeaderGivesUpItsBallastForDeletesAndNotForOtherWrites`).
 
 **On real nodes,** with eight pipelining clients and a kill at the fullest point, once each: the lone node deleted all keys, kept at least 14 MiB free, and took writes again.
-A disk of 512 MiB beside two of 3 GiB kept at least 34 MiB. A lone disk of 256 MiB still filled, in one run with keys of 1,000 bytes: deletes were refused at 26 MiB free, the retention was cut, and the node exited 20 s later. That is open, and has no test.
+A disk of 512 MiB beside two of 3 GiB kept at least 34 MiB. A lone disk of 256 MiB still filled; see below.
 
 | Option | Why not |
 |---|---|
@@ -29,3 +29,26 @@ A disk of 512 MiB beside two of 3 GiB kept at least 34 MiB. A lone disk of 256 M
 
 **Cost.** Deletes are refused up to 128 MiB sooner. A node with no ballast left and no history to collect needs that much freed by hand. With under 16 GiB to spare,
 deletes are paced by flushes and measurements. A follower takes a quarter of its spare room in about a second at most, so a nearly full one falls behind sooner.
+
+## A disk of 256 MiB
+
+**Found by** a tester of the fix above. Deletes were refused at 25 MiB free, the retention was cut, and the node exited about 20 s later, in three runs of three.
+It was started again in one of them. It served, and exited in the same way after 9 s.
+
+**Cause.** A step of collection writes a segment while a partly read one of each input stays on the disk. The floor of 64 MiB holds four segments.
+Under 1 GiB the floor is a sixteenth of the disk, but segments kept their 16 MiB.
+
+**Fix.** A segment is at most a 64th of the disk, so the floor holds four again. In three runs the node kept at least 15 MiB free.
+Two of them were long enough to delete all keys, which took under three minutes. The test is `SmallDiskTest.collectingGarbageFitsInWhatAFullNodeKeepsFree`.
+
+| Option | Why not |
+|---|---|
+| A floor of 64 MiB on every disk | A disk of 256 MiB would refuse writes when half full, and always be nearly full. Reasoned |
+| Shorter steps when room is short | An input's file goes only once all of it has been read. Reasoned |
+
+**In a mixed cluster** nothing changes. No format changes, and a reader takes segments of any size.
+
+**Cost.** A disk under 1 GiB has more files. While it is full, collection pauses after each step, so smaller steps slow it down.
+
+**Left.** Segments that 0.7.0 wrote, or that came from a node with a larger disk, keep their size until they are rewritten. Collecting them can still need more than the floor.
+`SmallDiskTest.collectingLargeSegmentsFromElsewhereFitsToo` is expected to fail. It was not tried on real nodes.

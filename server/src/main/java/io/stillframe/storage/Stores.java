@@ -8,6 +8,7 @@ import io.stillframe.storage.compact.StoreThreads;
 import io.stillframe.storage.run.BlockCompressor;
 import io.stillframe.storage.run.DiskFolder;
 import io.stillframe.storage.run.SegmentFolder;
+import io.stillframe.storage.run.StoreSizes;
 import java.nio.file.Path;
 
 /** Opens stores on disk. */
@@ -35,7 +36,8 @@ public final class Stores {
         Engine engine = RocksEngine.open(directory, memory.engineBytes());
         try {
             SegmentFolder folder = new DiskFolder(directory.resolve("history"), memory.pageCacheBytes());
-            return new MvccStore(engine, folder, memory.sizes(), new StoreThreads(environment, timers));
+            StoreSizes sizes = memory.sizes().onDiskOf(directory.toFile().getTotalSpace());
+            return new MvccStore(engine, folder, sizes, new StoreThreads(environment, timers));
         } catch (RuntimeException e) {
             engine.close();
             throw e;

@@ -19,9 +19,13 @@ public final class MemoryDisk {
 
     /** Opens a store on all that the last one stored. That one can no longer change the disk. */
     public Store open(Environment environment, Loop timers) {
+        return open(environment, timers, SIZES);
+    }
+
+    Store open(Environment environment, Loop timers, StoreSizes sizes) {
         engine = new MemoryEngine(engine.survivableStates().getLast());
         folder = folder.copy();
-        return new MvccStore(engine, folder, SIZES, new StoreThreads(environment, timers));
+        return new MvccStore(engine, folder, sizes, new StoreThreads(environment, timers));
     }
 
     /** Loses a random number of the newest batches that were not flushed, and cuts the open store off. */

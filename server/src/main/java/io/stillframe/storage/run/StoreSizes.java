@@ -12,6 +12,17 @@ package io.stillframe.storage.run;
  */
 public record StoreSizes(
         long cacheBytes, long indexBytes, long tableBytes, int segmentBytes, int blockBytes, int runsWanted) {
+    /** A full node keeps a sixteenth of a small disk free. A step of garbage collection needs up to three segments of that. */
+    private static final int SEGMENTS_PER_DISK_MIN = 64;
+
+    /** The same, with smaller segments if the disk is small. A size of 0 is unknown. */
+    public StoreSizes onDiskOf(long diskBytes) {
+        long segmentBytesMax = diskBytes / SEGMENTS_PER_DISK_MIN;
+        return segmentBytesMax == 0 || segmentBytesMax >= segmentBytes
+                ? this
+                : new StoreSizes(cacheBytes, indexBytes, tableBytes, (int) segmentBytesMax, blockBytes, runsWanted);
+    }
+
     /** The part of the indexes' memory that goes to {@link RecentKeys}. */
     long recentKeysBytes() {
         return indexBytes / 10;
