@@ -11,7 +11,30 @@ A run in which the third node came back on 0.7.0, and led the change, failed too
 **Cause.** `TimelineChange.shownAheadNanos` waits 1 s in place of 20 if the upgrade has ended. But it can end during that very start, after 0.7.0 has shown times that no disk has.
 By reading, `TimeSaves` has the same gap on a node that has not heard of the upgrade's end.
 
-**A plan, not tried.** A node that knows of the end, and is on an established timeline, saves the present time with a flag beside its timelines. A start takes the short wait only if
-some node answers with that flag. `TimeSaves` always asks the voters. Going by the release that a node knew at its start would fail after a second power cut.
+**An attempt, not merged.** Its checks were not finished in time for 0.7.1. It had four parts:
+
+- A node that knows of the upgrade's end, and may stamp writes, saves `present() + 2 * WIDTH_MAX` once beside its timelines. That is above all that 0.7.0 can have shown.
+  The node gives it in `Surveyed`. A flag alone would leave out stamps that were ahead of cluster time.
+- A start waits until the lowest such time among the answers, and at least 1 s. If no node has one, it waits 20 s.
+- In a cluster that 0.7.1 founded, that time is 0.
+- `TimeSaves` no longer counts an unsaved time as committed before the upgrade's end. The question waits for its seal.
+
+| Check | Result |
+|---|---|
+| The test below, and one of `TimeSaves` in a mixed cluster | Both pass, and fail without the change |
+| `TimeAfterOutageTest`, `UpgradeGateTest` | Pass |
+| 100 seeds of `outage`, 60 of `time` | Pass |
+| Four runs on real processes, 60 seeds of `upgrade`, the tests of wall clocks and saved clusters | Passed before the third part was added |
+| `SimulationTest` | Not run to its end |
+| Lint | Stopped at a warning in a file that the change leaves alone, before it reached the tests |
+
+It would cost availability: during the upgrade, "now" waits on a node whose ranges are [all stopped by full disks](now-waits-for-a-range-that-full-disks-have-stopped.md).
+It does not help if a node of 0.7.0 leads the change.
+
+| Option | Why not |
+|---|---|
+| The same without the third part | 8 of 100 seeds of `outage` took no write in time. By one seed's log, the cluster had no established timeline when the power went. Probably a second attempt at the first timeline took the 20 s wait |
+| Go by the release that a node knew at its start | It fails after a second power cut. Reasoned |
+| `TimeSaves` always asks the voters | Those of 0.7.0 do not know the call. Reasoned |
 
 **Test.** `TimeAfterOutageTest.soDoesAStartThatEndsTheUpgrade` is expected to fail. It cuts the power twice, so that the upgrade ends first.
