@@ -8,8 +8,11 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.state.Fences;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FenceTest {
@@ -61,6 +64,30 @@ class FenceTest {
         assertThat(cluster.ask(new Request.Fence(JOB, SPAN))).isEqualTo(Fences.REFUSAL);
         assertThat(cluster.ask(LOAD)).isEqualTo(Fences.REFUSAL);
         assertThat(cluster.get("r1")).isEqualTo("newer");
+    }
+
+    @Test
+    void aRangeIsCopiedWithAllItsFencesEvenIfTheyOutgrowAMessage() {
+        int messageBytesMax = 100_000;
+        cluster.lose((_, message) ->
+                message instanceof PeerMessage.CopyOffer offer && offer.state().length > messageBytesMax);
+        Map<Key, Long> closedAt = new LinkedHashMap<>();
+        for (int job = 1; job <= 100; job++) {
+            Span span = Span.ofPrefix(Key.of(job + "k".repeat(8000)));
+            long fenced = ((Response.Done) cluster.ask(new Request.Fence(job, span))).timestamp();
+            cluster.ask(new Request.Unfence(job, span, fenced + 1));
+            closedAt.put(span.start(), fenced);
+        }
+        cluster.ask(new Request.Fence(101, SPAN));
+
+        cluster.addVoter("", 4);
+        cluster.restart(4);
+        cluster.run(60_000);
+        cluster.moveLease("", 4);
+
+        assertThat(cluster.ask(TestCluster.latest("r1"))).isEqualTo(Fences.REFUSAL);
+        closedAt.forEach((key, timestamp) -> assertThat(cluster.ask(new Request.Get(List.of(key), timestamp)))
+                .isEqualTo(Response.Failure.NO_STATE_THEN));
     }
 
     @Test

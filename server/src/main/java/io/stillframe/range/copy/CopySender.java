@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +89,7 @@ public final class CopySender {
     private final Executor background;
     private final LeaseShedder leaseShedder;
     private final Comparisons comparisons;
+    private final BooleanSupplier allTakeFencesInParts;
     private final MemoryBudget budget;
     private final Deque<Wish> queue = new ArrayDeque<>();
     private final Map<Long, Copy> open = new LinkedHashMap<>();
@@ -102,7 +104,8 @@ public final class CopySender {
             DamageWatch damage,
             Executor background,
             LeaseShedder leaseShedder,
-            Comparisons comparisons) {
+            Comparisons comparisons,
+            BooleanSupplier allTakeFencesInParts) {
         this.node = services.node();
         this.replicas = replicas;
         this.store = store;
@@ -116,6 +119,7 @@ public final class CopySender {
         this.background = background;
         this.leaseShedder = leaseShedder;
         this.comparisons = comparisons;
+        this.allTakeFencesInParts = allTakeFencesInParts;
         MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
         this.budget = all.branch("sent", all.limitBytes() * 2 / 3);
         this.pace = new CopyPace(node.loop(), LEAST_BYTES_PER_SECOND);
@@ -241,7 +245,8 @@ public final class CopySender {
         void start() {
             open.put(id, this);
             RangeState state = wish.replica().state();
-            writer.call(_ -> CopySource.ofPresent(id, state, store, writer.newAnchors()), opened -> {
+            boolean fencesInParts = allTakeFencesInParts.getAsBoolean();
+            writer.call(_ -> CopySource.ofPresent(id, state, store, writer.newAnchors(), fencesInParts), opened -> {
                 source = opened;
                 if (scheduler.isStopped()) {
                     opened.close();
@@ -307,8 +312,8 @@ public final class CopySender {
         /** Runs off the loop. */
         private Optional<CopySource> open(Baseline baseline) {
             try {
-                return damage.read(() -> Optional.ofNullable(
-                        CopySource.ofBaseline(id, wish.replica().id, baseline, writer.newAnchors())));
+                return damage.read(() -> Optional.ofNullable(CopySource.ofBaseline(
+                        id, wish.replica().id, baseline, writer.newAnchors(), allTakeFencesInParts.getAsBoolean())));
             } catch (DamagedStoreException _) {
                 return Optional.empty();
             }

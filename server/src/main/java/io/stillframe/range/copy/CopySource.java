@@ -51,26 +51,34 @@ final class CopySource implements AutoCloseable {
     private boolean closed;
 
     /** Runs on the writer, between batches, so that the state and the snapshot agree. */
-    static CopySource ofPresent(long copyId, RangeState state, Store store, Anchors anchors) {
+    static CopySource ofPresent(long copyId, RangeState state, Store store, Anchors anchors, boolean fencesInParts) {
         Store.Snapshot snapshot = store.snapshot();
-        return new CopySource(copyId, state, snapshot, snapshot::close, anchors);
+        return new CopySource(copyId, state, snapshot, snapshot::close, anchors, fencesInParts);
     }
 
     /** Runs off the loop. Null if the snapshot lacks that state; otherwise closing the source releases the baseline's pin. */
-    static @Nullable CopySource ofBaseline(long copyId, long rangeId, Baseline baseline, Anchors anchors) {
+    static @Nullable CopySource ofBaseline(
+            long copyId, long rangeId, Baseline baseline, Anchors anchors, boolean fencesInParts) {
         RangeState state = RangeStore.stateIn(baseline.pin().snapshot, rangeId);
         return state != null && state.applied().index() == baseline.index()
-                ? new CopySource(copyId, state, baseline.pin().snapshot, baseline.pin()::release, anchors)
+                ? new CopySource(
+                        copyId, state, baseline.pin().snapshot, baseline.pin()::release, anchors, fencesInParts)
                 : null;
     }
 
-    private CopySource(long copyId, RangeState state, Store.Snapshot snapshot, Runnable release, Anchors anchors) {
+    private CopySource(
+            long copyId,
+            RangeState state,
+            Store.Snapshot snapshot,
+            Runnable release,
+            Anchors anchors,
+            boolean fencesInParts) {
         this.range = state.shape().descriptor();
         this.index = state.applied().index();
         this.snapshot = snapshot;
         this.release = release;
-        this.offer = new CopyOffer(range.id(), copyId, state.encodeOffer(), snapshot.gcThreshold());
-        byte[] all = state.encodeReceipts(anchors);
+        this.offer = new CopyOffer(range.id(), copyId, state.encodeOffer(fencesInParts), snapshot.gcThreshold());
+        byte[] all = state.encodeReceipts(anchors, fencesInParts);
         this.suitsEveryNode = anchors.suitEveryNode();
         for (int at = 0; at < all.length; at += PART.scannedBytes()) {
             receipts.add(Arrays.copyOfRange(all, at, Math.min(all.length, at + PART.scannedBytes())));

@@ -172,7 +172,8 @@ final class LoopParts implements Replica.Events {
                 shared.damage,
                 shared.background,
                 leaseShedder,
-                comparisons);
+                comparisons,
+                () -> config.hasReached(Release.V0_7_1));
         Workshop shop = new Workshop(
                 node, replicas, shared.store, writer, shared.background, shared.damage, flusher, lifecycle, clock);
         Stalls stalls =

@@ -7,6 +7,8 @@ import io.stillframe.protocol.Span;
 import io.stillframe.raft.Membership;
 import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.hold.Holds;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -82,9 +84,18 @@ public final class RangeState {
 
     /** All but its receipts and holds, which follow by {@link #encodeReceipts}. */
     public byte[] encodeOffer() {
+        return encodeOffer(false);
+    }
+
+    /** An offer is one message, and fences only ever grow. So they follow too, if every node takes them that way. */
+    public byte[] encodeOffer(boolean fencesFollow) {
         ByteWriter out = new ByteWriter(256);
         return write(
-                form == LogForm.TAGGED ? out.writeByte(TAGGED_OFFER) : out, new Sessions(), null, Anchors.repeated());
+                form == LogForm.TAGGED ? out.writeByte(TAGGED_OFFER) : out,
+                fencesFollow ? Fences.NONE : shape.fences(),
+                new Sessions(),
+                null,
+                Anchors.repeated());
     }
 
     /** A sender of 0.6.0 that does not know its peers' releases yet puts a flat list of receipts in its offer. */
@@ -114,13 +125,18 @@ public final class RangeState {
         return encodeReceipts(Anchors.repeated());
     }
 
+    byte[] encodeReceipts(Anchors anchors) {
+        return encodeReceipts(anchors, false);
+    }
+
     /** Empty if there are none. */
-    public byte[] encodeReceipts(Anchors anchors) {
+    public byte[] encodeReceipts(Anchors anchors, boolean withFences) {
         Sessions all = peekAtSessions();
         ByteWriter out = new ByteWriter(256);
         if (form == LogForm.TAGGED) {
             TaggedReceipts.writeSessions(new FieldWriter(out), all);
             TaggedStates.writeHolds(new FieldWriter(out), holds, anchors);
+            TaggedStates.writeFences(new FieldWriter(out), withFences ? shape.fences() : Fences.NONE);
         } else if (!all.isEmpty()) {
             PositionalStates.writeSessions(out, all);
         }
@@ -132,13 +148,18 @@ public final class RangeState {
             case POSITIONAL -> PositionalStates.readSessions(new ByteReader(bytes));
             case TAGGED -> {
                 FieldReader in = FieldReader.of(bytes, 0);
-                yield TaggedReceipts.readSessions(in, () -> {
+                List<Fences.Fence> fences = new ArrayList<>(0);
+                Sessions read = TaggedReceipts.readSessions(in, () -> {
                     if (in.number() == TaggedStates.HOLDS) {
                         TaggedTransactions.readInto(openHolds(), in.fields(), Anchors.repeated());
+                    } else if (in.number() == TaggedStates.FENCE) {
+                        fences.add(TaggedStates.readFence(in.fields()));
                     } else {
                         in.skip();
                     }
                 });
+                shape = shape.with(shape.fences().plus(new Fences(fences)));
+                yield read;
             }
         };
     }
@@ -148,7 +169,7 @@ public final class RangeState {
     }
 
     byte[] encode(Anchors anchors) {
-        return write(new ByteWriter(256), peekAtSessions(), holds, anchors);
+        return write(new ByteWriter(256), shape.fences(), peekAtSessions(), holds, anchors);
     }
 
     static RangeState decode(LogForm form, byte[] bytes) {
@@ -158,11 +179,13 @@ public final class RangeState {
         };
     }
 
-    private byte[] write(ByteWriter out, Sessions included, @Nullable Holds includedHolds, Anchors anchors) {
+    /** The positional form always has all its fences. */
+    private byte[] write(
+            ByteWriter out, Fences fences, Sessions included, @Nullable Holds includedHolds, Anchors anchors) {
         switch (form) {
             case POSITIONAL -> PositionalStates.writeState(out, this, included);
             case TAGGED -> {
-                TaggedStates.writeState(new FieldWriter(out), this, included);
+                TaggedStates.writeState(new FieldWriter(out), this, fences, included);
                 TaggedStates.writeHolds(new FieldWriter(out), includedHolds, anchors);
             }
         }

@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class TaggedStates {
     private static final int DESCRIPTOR = 1;
     private static final int ROLE = 2;
-    private static final int FENCE = 3;
     private static final int PROGRESS = 4;
     private static final int SESSIONS = 5;
     private static final int TRUST = 6;
 
     /** A copy sends this field behind the sessions of its receipts. */
     static final int HOLDS = 12;
+
+    /** Since 0.7.1, this one too. */
+    static final int FENCE = 3;
 
     private static final int UNREADABLE = 13;
 
@@ -72,24 +74,28 @@ final class TaggedStates {
 
     private TaggedStates() {}
 
-    static void writeState(FieldWriter out, RangeState state, Sessions sessions) {
+    static void writeState(FieldWriter out, RangeState state, Fences fences, Sessions sessions) {
         int start = out.begin(DESCRIPTOR);
         writeDescriptor(out, state.shape.descriptor());
         out.end(start);
         start = out.begin(ROLE);
         writeRole(out, state.shape.merge());
         out.end(start);
-        for (Fences.Fence fence : state.shape.fences().all()) {
-            start = out.begin(FENCE);
-            writeSpan(out.varint(ID, fence.job()), fence.span());
-            out.fixed(SINCE, fence.since()).fixed(UNTIL, fence.until()).end(start);
-        }
+        writeFences(out, fences);
         writeProgress(out, PROGRESS, state);
         out.varint(TRUST, TRUSTS.numberOf(state.trust));
         writeUnreadable(out, state.unreadable);
         start = out.begin(SESSIONS);
         TaggedReceipts.writeSessions(out, sessions);
         out.end(start);
+    }
+
+    static void writeFences(FieldWriter out, Fences fences) {
+        for (Fences.Fence fence : fences.all()) {
+            int start = out.begin(FENCE);
+            writeSpan(out.varint(ID, fence.job()), fence.span());
+            out.fixed(SINCE, fence.since()).fixed(UNTIL, fence.until()).end(start);
+        }
     }
 
     static void writeHolds(FieldWriter out, @Nullable Holds holds, Anchors anchors) {
@@ -267,7 +273,7 @@ final class TaggedStates {
                 id, generation, new Span(start, end), List.copyOf(voters), List.copyOf(learners), pinned);
     }
 
-    private static Fences.Fence readFence(FieldReader in) {
+    static Fences.Fence readFence(FieldReader in) {
         long job = 0;
         Key start = Key.EMPTY;
         Key end = Key.EMPTY;

@@ -126,6 +126,18 @@ class TakeBackTest {
         }
     }
 
+    @Test
+    void aWriteInTheSameTaskAsADiscardDoesNotSeeTheRowThatWasFetchedForIt() {
+        apply(
+                new LogCommand.Fence(-JOB, Span.ALL),
+                new LogCommand.Discard(-JOB, Span.ALL),
+                new LogCommand.Unfence(-JOB, Span.ALL, timestamp + 3),
+                increment(2));
+
+        assertThat(store.latest(KEY).value()).containsExactly('1');
+        assertThat(store.latest(KEY).timestamp()).isEqualTo(timestamp);
+    }
+
     private void assertUndoneAfterGc() {
         collectGarbage();
         apply(new LogCommand.Fence(-JOB, Span.ALL), TAKE_BACK);
