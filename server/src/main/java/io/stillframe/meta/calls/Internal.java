@@ -197,7 +197,11 @@ public final class Internal {
 
     public record NewerRanges(List<Newer> ranges) {}
 
-    /** @param keepSplitOff whether the replica has keys beyond that range whose own range may still count on the node */
+    /**
+     * The descriptor that has overtaken a replica.
+     *
+     * @param keepSplitOff whether the replica has keys beyond that range whose own range may still count on the node
+     */
     public record Newer(long replicaRangeId, RangeDescriptor current, boolean keepSplitOff) {}
 
     /** One step of a split, merge or move. A late copy could undo what an operator has asked for since. */
