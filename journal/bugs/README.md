@@ -80,11 +80,13 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Schedules and continuous backup
 
+- **Open:** [A merged full keeps an incremental whose changes it holds](merged-full-keeps-an-incremental-that-it-holds.md)
+- [A dropped schedule left its unfinished rounds](dropped-schedule-leaves-its-unfinished-rounds.md)
 - [A schedule exported a pruned period again](schedule-exports-a-pruned-period-again.md)
 - [A schedule built on a full that was noted as damaged](schedule-builds-on-a-full-noted-as-damaged.md)
 - [A scheduled merge of a long chain killed every node](scheduled-merge-of-a-long-chain-kills-every-node.md)
 - [A paused schedule pruned after a restart](paused-schedule-prunes-after-a-restart.md)
-- **Open:** [Continuous backup stalls after an import](continuous-backup-stalls-after-an-import.md)
+- [Continuous backup stalls after an import](continuous-backup-stalls-after-an-import.md)
 - [Changing a schedule stalled its worker](changing-a-schedule-stalls-its-merge-worker.md)
 - [Changing a schedule left a silent gap](changed-schedule-leaves-a-silent-gap.md)
 - [After a slow comparison, `status` named no wrong key](slow-comparison-names-no-key.md)
@@ -115,6 +117,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Backups and collections
 
+- [A long backlog of a collection's log was never trimmed](long-backlog-of-the-log-is-never-trimmed.md)
 - [Undoing an import from before an upgrade revived deleted keys](undone-import-of-070-revives-deleted-keys.md)
 - **Open:** [A fingerprint of 0.7.0 cannot be compared once its chain is gone](old-fingerprint-cannot-be-compared-once-its-chain-is-gone.md)
 - [A former key skipped the comparison of a merged full](former-key-skips-the-comparison-of-a-merged-full.md)
@@ -173,6 +176,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Certificates and permissions
 
+- [A named user's refused reverse scans made permitted calls fail with `TOOLARGE`](refused-reverse-scan-breaks-now.md)
+- **Open:** [A former metadata leader answers after a hidden pause](former-metadata-leader-answers-after-a-hidden-pause.md)
 - [The audit log misses changes after a crash](audit-log-misses-changes-after-a-crash.md)
 - [A node confirmed a revocation that it had not saved](revocation-is-confirmed-but-not-saved.md)
 - [A connection without TLS was not in the audit log](connection-without-tls-is-not-audited.md)
@@ -204,6 +209,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Watches and the order of reads
 
+- [A leader that missed an upgrade's end reads alone](leader-that-missed-an-upgrades-end-reads-alone.md)
 - [`EXEC` kept answering nil when its watched key had an old delete](exec-answers-nil-for-ever-after-an-old-delete.md)
 - [After a refused `WATCH`, `EXEC` wrote unguarded](exec-runs-after-a-refused-watch.md)
 - [Writes that keep failing starve a transaction that watches their key](failing-writes-starve-a-watch.md)
@@ -249,6 +255,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Cluster time
 
+- **Open:** [A time comes again when a start ends an upgrade](time-comes-again-when-a-start-ends-an-upgrade.md)
 - [A scan showed keys that had expired in an outage](scan-shows-keys-that-expired-in-an-outage.md)
 - [A payment landed after `SF.NOW` had passed its deadline](payment-lands-after-now-has-passed-its-deadline.md)
 - ["Now" waits for a range that full disks have stopped](now-waits-for-a-range-that-full-disks-have-stopped.md)
@@ -311,6 +318,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Damaged and full disks
 
+- **Open:** [Growing a damaged lone node stopped its range](growing-a-damaged-lone-node-stops-its-range.md)
 - [A full disk stayed full for minutes after the runbook's deletes](full-disk-stays-full-long-after-deletes.md)
 - [Held values filled a small disk](held-values-fill-a-small-disk.md)
 - [Pipelined EXPIREs filled every disk for good](pipelined-expires-fill-every-disk-for-good.md)
@@ -394,6 +402,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Range repair
 
+- [A repair revived deleted keys beneath a cancelled load](repair-revives-deleted-keys-beneath-a-cancelled-load.md)
+- [A repair does not list a finished transaction that it cuts](repair-does-not-list-a-finished-transaction-that-it-cuts.md)
 - **Open:** [A returning node deleted the last copy of a lost range's keys](returning-node-deletes-the-last-copy.md)
 - [A retry after a repair and a merge was applied twice](retry-after-a-repair-and-a-merge-applies-twice.md)
 - [A repair of a last node's damaged keys never ended while clients retried them](second-repair-never-ends-under-retries.md)
@@ -455,6 +465,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Imports
 
+- [Many imports stopped all incrementals](many-imports-stop-incrementals.md)
+- **Open:** [After many imports a range could never get a new replica](many-imports-keep-a-range-from-being-copied.md)
 - [A second CSV header behind a byte order mark swapped the columns](second-csv-header-behind-a-byte-order-mark-swaps-columns.md)
 - [A second CSV header in another order swapped keys and values](second-csv-header-in-another-order-swaps-columns.md)
 - [Plain text in JSON lines was imported as other bytes](plain-text-json-is-imported-as-other-bytes.md)
@@ -533,7 +545,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A full with history was listed as unproven just after an upgrade](full-after-an-upgrade-is-unproven.md)
 - [One failed part of a merge ended the other parts' hold](failed-part-ends-the-other-parts-hold.md)
 - [A decision without parts was never forgotten](decision-without-parts-is-never-forgotten.md)
-- **Open:** [A node that is cut off keeps withdrawn rights](cut-off-node-keeps-withdrawn-rights.md)
+- [A node that is cut off keeps withdrawn rights](cut-off-node-keeps-withdrawn-rights.md)
 - [Contended keys got other clients' writes refused](contended-keys-refuse-other-clients-writes.md)
 - **Open:** [Wall clocks that were ahead at a start were believed for good](clocks-that-are-ahead-at-a-start-are-believed.md)
 - [`changes --cursor` blamed an import that had ended](changes-blames-an-import-that-has-ended.md)
@@ -583,7 +595,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A repair waits for ever after a further loss](repair-stalls-after-a-further-loss.md)
 - [A round that an operator deleted leaves a gap](deleted-round-leaves-a-gap.md)
 - [A fresh `WATCH` fails after an outage](fresh-watch-fails-after-an-outage.md)
-- [A backup of 0.7.0 restored the time before its cluster as empty](backup-of-0.7.0-restores-the-time-before-its-cluster.md)
+- **Open:** [A backup of 0.7.0 restored the time before its cluster as empty](backup-of-0.7.0-restores-the-time-before-its-cluster.md)
 - [A crash just after the log was mended cost the node its data](crash-after-mending-the-log-costs-the-node.md)
 - [A cut-off node answered NOPERM to a new user](cut-off-node-answers-noperm-to-a-new-user.md)
 - [A feed resolved a future time](feed-resolves-a-future-time.md)

@@ -44,3 +44,6 @@ they began then waited for that rate, though it saved none of their rows. We tak
 
 **Tests.** `ImportTest.continuousBackupOfOtherKeysGoesOnAfterIt`, and `LargeLoadTest` for restores, rollbacks, a cancellation, a new coordinator, an outage, a hung call, a paused job, a paused or dropped schedule, an expired hold and a late load.
 The size from which a job waits is a knob, so some seeds of the simulator take this path.
+
+**A lead.** A tester once saw a false error in the log, that a page of a backup differed, when it cancelled a rollback during this wait. `status` did not warn, and later
+fingerprints matched. The erase probably raced the export's confirmation. It has not been repeated, and has no test.

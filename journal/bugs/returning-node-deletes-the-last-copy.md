@@ -33,3 +33,5 @@ A learner's descriptor could stand in for the lost proof, but the node would sel
 **Tests.** `ReshapedInRepairTest`. Three of its cases fail without the fix, the two of rebooted nodes without its mending, and `itKeepsItAlthoughItRestartsWhileItsOwnRangeIsMovedBackToIt` is expected to fail.
 
 **Cost.** Such a replica keeps its disk space until a copy or the metadata leader's word comes, and a move over its keys waits as long. If its own range is on the way back, that word can take five minutes. Not timed: no request's path changes.
+
+**Seeds** of the first version, all passing: 1,000 each of `cluster` and `repair`, 300 each of `upgrade`, `outage` and `replay`, and 200 of `time`. They missed the bug that its tester found.
