@@ -33,7 +33,7 @@ final class NodeFiles {
     private @Nullable String viewFailure;
     private Loop.@Nullable Timer viewRetry;
     private volatile @Nullable ClusterView viewOnDisk;
-    private volatile SavedTimelines timelinesAtStart = new SavedTimelines(Identity.FORMAT, List.of(), 0, null);
+    private volatile SavedTimelines timelinesAtStart = new SavedTimelines(Identity.FORMAT, List.of(), 0, null, null);
 
     // These belong to the worker.
     private @Nullable Identity identityOnDisk;
@@ -59,14 +59,17 @@ final class NodeFiles {
     /** Release 0.7.0 could mark its own node as removed without proof, and saved no flag. */
     record SavedView(int format, ClusterView view, boolean removalIsProved) {}
 
-    /** Releases up to 0.5.0 saved no time. */
+    /** Releases up to 0.5.0 saved no time, and those up to 0.7.0 no {@code oldTimesEnd}. */
     record SavedTimelines(
             int format,
             List<Charter> timelines,
             long time,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            UnsettledPeriod doubt) {}
+            UnsettledPeriod doubt,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long oldTimesEnd) {}
 
     NodeFiles(NodeDisk disk, Executor worker, Loop loop) {
         this.disk = disk;
@@ -196,11 +199,13 @@ final class NodeFiles {
         return timelinesAtStart;
     }
 
-    CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt) {
+    CompletableFuture<Void> saveTimelines(
+            List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt, @Nullable Long oldTimesEnd) {
         return run(() -> {
                     disk.write(
                             NodeDisk.Item.TIMELINES,
-                            CheckedFile.encode(new SavedTimelines(Identity.FORMAT, timelines, time, doubt)));
+                            CheckedFile.encode(
+                                    new SavedTimelines(Identity.FORMAT, timelines, time, doubt, oldTimesEnd)));
                     return timelines;
                 })
                 .thenAccept(_ -> {});

@@ -232,13 +232,19 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
+    public @Nullable Long savedOldTimesEnd() {
+        return files.timelinesAtStart().oldTimesEnd();
+    }
+
+    @Override
     public ClockMemo clockMemo() {
         return new ClockMemo(config.disk()::clockMemory);
     }
 
     @Override
-    public CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt) {
-        return files.saveTimelines(timelines, time, doubt);
+    public CompletableFuture<Void> saveTimelines(
+            List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt, @Nullable Long oldTimesEnd) {
+        return files.saveTimelines(timelines, time, doubt, oldTimesEnd);
     }
 
     @Override

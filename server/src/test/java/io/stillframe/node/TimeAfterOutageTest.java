@@ -3,7 +3,6 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
@@ -309,9 +308,35 @@ class TimeAfterOutageTest {
 
         comeBackWithSlowClocks(mixed);
 
-        long written = mixed.put("k", "later");
-        KnownIssue.expectedToFail(
-                "to be greater than", () -> assertThat(written).isGreaterThan(shown));
+        assertThat(mixed.put("k", "later")).isGreaterThan(shown);
+    }
+
+    @Test
+    void aStartAfterTheUpgradeOutlastsThatWithoutTheLongWait() {
+        TestCluster mixed = mixed();
+        long shown = mixed.clocksOfWriters().getFirst().stamp();
+        TestNode last = mixed.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        mixed.runFor(Duration.ofSeconds(5));
+
+        restartWithSlowClocks(mixed);
+        mixed.runFor(Duration.ofSeconds(10));
+
+        assertThat(mixed.clocksOfWriters()).isNotEmpty().allMatch(clock -> clock.stamp() > shown);
+    }
+
+    /** The upgrade may have ended without its knowledge, and then no start would wait for that time. */
+    @Test
+    void aNodeThatKnowsOfNoUpgradeShowsNoTimeThatIsOnNoDisk() {
+        TestCluster mixed = mixed();
+
+        CompletableFuture<?> now = askTheTimeBesideAStuckDelete(mixed, false);
+        assertThat(now).isNotDone();
+
+        mixed.nodes.forEach(node -> node.disk.use = mixed.nodes.getFirst().disk.use);
+        mixed.result(now);
     }
 
     /** Its third node runs 0.7.0, and its last seconds are on no disk. */
@@ -337,6 +362,12 @@ class TimeAfterOutageTest {
     }
 
     private static void assertTellsTheTimeBesideAStuckDelete(TestCluster tight, boolean ofAllNodes) {
+        assertThat(askTheTimeBesideAStuckDelete(tight, ofAllNodes))
+                .as("the question for the time")
+                .isCompleted();
+    }
+
+    private static CompletableFuture<?> askTheTimeBesideAStuckDelete(TestCluster tight, boolean ofAllNodes) {
         tight.set("replication.check-rate", "16KiB");
         tight.nodes.stream().skip(1).forEach(node -> node.disk.use = SimDisk.EXHAUSTED);
         tight.runFor(Duration.ofSeconds(20));
@@ -349,7 +380,7 @@ class TimeAfterOutageTest {
         tight.runFor(Duration.ofMillis(500));
 
         assertThat(stuck).isNotDone();
-        assertThat(now).as("the question for the time").isCompleted();
+        return now;
     }
 
     private void assertExpired(Write payment) {
@@ -381,11 +412,15 @@ class TimeAfterOutageTest {
     }
 
     private static void comeBackWithSlowClocks(TestCluster cluster) {
+        restartWithSlowClocks(cluster);
+        cluster.eventually("cluster time", () -> !cluster.clocksOfWriters().isEmpty());
+    }
+
+    private static void restartWithSlowClocks(TestCluster cluster) {
         for (TestNode node : cluster.nodes) {
             node.cutPower();
             node.machine.setWallError(Duration.ofHours(-1));
         }
         cluster.nodes.forEach(TestNode::start);
-        cluster.eventually("cluster time", () -> !cluster.clocksOfWriters().isEmpty());
     }
 }

@@ -19,8 +19,13 @@ public interface SavedTimelines {
     @Nullable
     UnsettledPeriod savedDoubt();
 
+    /** See {@link TimeSurvey#oldTimesEnd}. */
+    @Nullable
+    Long savedOldTimesEnd();
+
     ClockMemo clockMemo();
 
     /** Completes on the control loop, once they are on disk. */
-    CompletableFuture<Void> saveTimelines(List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt);
+    CompletableFuture<Void> saveTimelines(
+            List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt, @Nullable Long oldTimesEnd);
 }

@@ -1,5 +1,6 @@
 package io.stillframe.meta.time;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Call;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
@@ -22,12 +23,16 @@ final class TimeCalls {
      * @param highestNodeId lets the caller see whether it has left out a node that it does not know of
      * @param sure see {@link TimeSurvey#isSure}; null from version 0.5.0 and before
      * @param leases only if asked for company; null from version 0.6.0 and before
+     * @param oldTimesEnd see {@link TimeSurvey#oldTimesEnd}; null until the upgrade to 0.7.1 has ended
      */
     record Surveyed(
             TimelinePort.Survey survey,
             int highestNodeId,
             @Nullable Boolean sure,
-            TimelinePort.@Nullable Leases leases) {
+            TimelinePort.@Nullable Leases leases,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long oldTimesEnd) {
         boolean vouchesForTime() {
             return sure == null ? survey.standing().measured() : sure;
         }

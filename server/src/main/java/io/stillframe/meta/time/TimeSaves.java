@@ -30,10 +30,8 @@ final class TimeSaves implements TimeSaver {
     @Override
     public void saveOn(List<Integer> voters, long timestamp) {
         cluster.loop().execute(() -> {
-            if (!cluster.hasReached(Release.V0_7_1)) {
-                // Until then any time may be shown, since a start waits out all that can be unsaved.
-                clock.noteCommitted(timestamp);
-            } else if (cluster.loop().nanoTime() - nextNanos >= 0) {
+            // Until then the time waits for its seal: the upgrade may have ended without this node's knowledge.
+            if (cluster.hasReached(Release.V0_7_1) && cluster.loop().nanoTime() - nextNanos >= 0) {
                 nextNanos = cluster.loop().nanoTime() + PAUSE_NANOS;
                 ask(voters, Math.max(timestamp, clock.passed().timestamp()));
             }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -192,6 +193,17 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
 
     long highestTimestamp() {
         return surveys().mapToLong(TimelinePort.Survey::highest).max().orElseThrow();
+    }
+
+    /**
+     * A time above all that releases up to 0.7.0 have shown, which they did without logging it. It is known once some node has
+     * had cluster time after the end of the upgrade.
+     */
+    OptionalLong oldTimesEnd() {
+        return answers.values().stream()
+                .flatMap(answer -> Stream.ofNullable(answer.oldTimesEnd()))
+                .mapToLong(Long::longValue)
+                .min();
     }
 
     /** How far cluster time should move up, given how much of the wall clocks' lead has passed its probation. */

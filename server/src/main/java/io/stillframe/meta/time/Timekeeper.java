@@ -97,6 +97,9 @@ public final class Timekeeper {
     /** See {@link TimeSurvey#isSure}. It passes from node to node, and is lost only when all have stopped. */
     private boolean sure;
 
+    /** See {@link TimeSurvey#oldTimesEnd}. */
+    private @Nullable Long oldTimesEnd;
+
     private long unmeasuredNanos;
     private boolean wallClocksDiffered;
     private OptionalLong unlikelySinceNanos = OptionalLong.empty();
@@ -122,6 +125,7 @@ public final class Timekeeper {
         nextTurnNanos = cluster.loop().nanoTime();
         unmeasuredNanos = nextTurnNanos;
         savedTime = disk.savedTime();
+        oldTimesEnd = disk.savedOldTimesEnd();
         company = new Company(cluster, roster, timelines);
         cluster.handle(TimeCalls.SurveyTime.class, Role.NODE, this::answerSurvey);
         answer(TimeCalls.JoinDraft.class, call -> ok(timelines.joinDraft(call.draft(), call.startTime())));
@@ -157,6 +161,7 @@ public final class Timekeeper {
         if (!saved.isEmpty() && saving.isDone() && timelines.clock().now() - savedTime > TIME_SAVE.toNanos()) {
             write(saved);
         }
+        noteEndOfOldTimes(standing);
         if (!standing.measured()) {
             unmeasuredNanos = cluster.loop().nanoTime();
         }
@@ -225,6 +230,18 @@ public final class Timekeeper {
                             .formatted(lead));
         }
         return warnings;
+    }
+
+    /** No node runs 0.7.0 any more, and none was further ahead of cluster time than twice the widest bounds. */
+    private void noteEndOfOldTimes(Standing standing) {
+        if (oldTimesEnd != null || !cluster.hasReached(Release.V0_7_1) || !standing.measured()) {
+            return;
+        }
+        long present = timelines.clock().present();
+        if (present != ClusterClock.UNKNOWN) {
+            oldTimesEnd = present + 2 * ClusterClock.WIDTH_MAX.toNanos();
+            write(standing.binding());
+        }
     }
 
     /** Until all members of a new timeline have answered, one slow clock can pass for most of them. So that must be seen twice. */
@@ -358,7 +375,9 @@ public final class Timekeeper {
     }
 
     private CompletableFuture<Surveyed> survey(List<Integer> silent, TimelinePort.@Nullable Leases leases) {
-        return timelines.survey(silent).thenApply(survey -> new Surveyed(survey, roster.highestId(), sure, leases));
+        return timelines
+                .survey(silent)
+                .thenApply(survey -> new Surveyed(survey, roster.highestId(), sure, leases, oldTimesEnd));
     }
 
     /** A provisional time may lag by a whole outage. That is on some disk before any write is stamped by it. */
@@ -426,6 +445,6 @@ public final class Timekeeper {
     private void write(List<Charter> binding) {
         saved = binding;
         savedTime = Math.max(savedTime, timelines.clock().now());
-        saving = disk.saveTimelines(binding, savedTime, doubt.seen());
+        saving = disk.saveTimelines(binding, savedTime, doubt.seen(), oldTimesEnd);
     }
 }

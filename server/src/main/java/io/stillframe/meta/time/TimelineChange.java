@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -211,9 +212,12 @@ final class TimelineChange {
         if (before.binding().isEmpty() || !before.isColdStart()) {
             return 0;
         }
-        // Up to release 0.7.0, nodes show any time.
-        Duration unlogged = cluster.hasReached(Release.V0_7_1) ? ClusterClock.UNLOGGED_MAX : UNSAVED_TIME;
-        return Math.max(0, unlogged.toNanos() - before.jumpNanos(dueJumpNanos));
+        // That the upgrade has ended is not enough, since it may have ended after the clocks were lost.
+        OptionalLong oldTimesEnd = before.oldTimesEnd();
+        long unloggedNanos = oldTimesEnd.isPresent()
+                ? Math.max(ClusterClock.UNLOGGED_MAX.toNanos(), oldTimesEnd.getAsLong() - before.highestTimestamp())
+                : UNSAVED_TIME.toNanos();
+        return Math.max(0, unloggedNanos - before.jumpNanos(dueJumpNanos));
     }
 
     /**
