@@ -90,7 +90,13 @@ public final class Agent implements Cluster, AutoCloseable {
         rightsLease =
                 new RightsLease(this, roster, link, config.host(), heard -> changeRoster(() -> roster.update(heard)));
         time = new ClusterTime(this, roster::nodes);
-        timekeeper = new Timekeeper(this, roster, ranges.timelines(), config.host(), config.random());
+        timekeeper = new Timekeeper(
+                this,
+                roster,
+                ranges.timelines(),
+                config.host(),
+                config.random(),
+                config.founding().release());
         new LostNodes(this, config).register();
         answerPeers();
         answerLookups(new RouteFinder(this, ranges, roster, link));

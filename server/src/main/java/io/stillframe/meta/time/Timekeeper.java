@@ -111,7 +111,12 @@ public final class Timekeeper {
 
     /** Make it before the node takes any frame or request. */
     public Timekeeper(
-            Cluster cluster, Roster roster, TimelinePort timelines, SavedTimelines disk, RandomGenerator random) {
+            Cluster cluster,
+            Roster roster,
+            TimelinePort timelines,
+            SavedTimelines disk,
+            RandomGenerator random,
+            int foundingRelease) {
         this.cluster = cluster;
         this.random = random;
         this.disk = disk;
@@ -125,7 +130,7 @@ public final class Timekeeper {
         nextTurnNanos = cluster.loop().nanoTime();
         unmeasuredNanos = nextTurnNanos;
         savedTime = disk.savedTime();
-        oldTimesEnd = disk.savedOldTimesEnd();
+        oldTimesEnd = foundingRelease >= Release.V0_7_1 ? Long.valueOf(0) : disk.savedOldTimesEnd();
         company = new Company(cluster, roster, timelines);
         cluster.handle(TimeCalls.SurveyTime.class, Role.NODE, this::answerSurvey);
         answer(TimeCalls.JoinDraft.class, call -> ok(timelines.joinDraft(call.draft(), call.startTime())));
