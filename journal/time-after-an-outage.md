@@ -55,7 +55,8 @@ It is still a time that has passed, so it may show that something is over. `Arch
 
 ## In a mixed cluster
 
-No message or entry is new. Leaseholders of 0.7.0 answer as before. The 20 s cover them only if an upgraded node leads the change.
+No entry is new. Leaseholders of 0.7.0 answer as before. The 20 s cover them only if an upgraded node leads the change.
+They apply until some node [has saved a time above all that 0.7.0 can have shown](bugs/time-comes-again-when-a-start-ends-an-upgrade.md).
 
 ## Do the tests notice?
 

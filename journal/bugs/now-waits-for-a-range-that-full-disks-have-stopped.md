@@ -14,7 +14,8 @@ that full disks do not stop. A new timeline hears a majority of them, so that is
 **A fix that fell short.** The first sealed a range that the node follows, or the metadata group. But a new timeline [need not hear that group](time-proved-by-the-metadata-group-comes-again.md),
 so it helped only where the group had the range's voters.
 
-**In a mixed cluster.** A leaseholder of 0.7.0 answers as before, and an upgraded one then gives the time unsaved. A start waits 20 s for both.
+**In a mixed cluster.** A leaseholder of 0.7.0 answers as before, and a start waits 20 s for that. An upgraded one cannot ask voters of 0.7.0 to save the time, so it still waits for a seal
+if all its ranges are stuck. To give the time unsaved [is not safe](time-comes-again-when-a-start-ends-an-upgrade.md), since the upgrade may have ended without its knowledge.
 
 **Test.** `TimeAfterOutageTest.nowDoesNotWaitForARangeThatFullDisksHaveStopped` and the two after it. The last also cuts the power, and fails if the voters save nothing.
 
