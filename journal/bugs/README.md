@@ -176,6 +176,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Certificates and permissions
 
+- **Open:** [A cluster's first user waits at a node that misses the metadata leader](first-user-waits-at-a-node-that-misses-the-leader.md)
 - [A named user's refused reverse scans made permitted calls fail with `TOOLARGE`](refused-reverse-scan-breaks-now.md)
 - **Open:** [A former metadata leader answers after a hidden pause](former-metadata-leader-answers-after-a-hidden-pause.md)
 - [The audit log misses changes after a crash](audit-log-misses-changes-after-a-crash.md)

@@ -31,3 +31,6 @@ takes no long wait, and the other that a node in a mixed cluster shows no unsave
 
 **Cost.** A start that ends the upgrade waits up to 20 s, less the outage that the wall clocks show. One in the first seconds after the upgrade waits up to about 4 s in place of 1.
 During the upgrade, "now" waits on a node whose ranges are [all stopped by full disks](now-waits-for-a-range-that-full-disks-have-stopped.md). Each node writes its timelines once more.
+
+**A lead.** In a record of 30,779 requests across a rolling upgrade, one scan was stamped 1.8 µs below a `now()` that another client had already got. Both releases were
+running, and no version lay between the two times. It was not traced or repeated, and has no test.

@@ -165,6 +165,31 @@ class UsersTest {
     }
 
     @Test
+    void aNodeThatMissesOnlyTheMetadataLeaderLearnsOfTheFirstUserThroughAVoter() {
+        cluster = TestCluster.of(5);
+        letNodesRecogniseAnn();
+        cluster.runFor(Duration.ofSeconds(60));
+        annsKey = Key.of("a10");
+        List<Integer> voters = cluster.status().metaVoters();
+        TestNode leader = cluster.withId(cluster.status().metaLeader());
+        TestNode apart = cluster.nodes.stream()
+                .filter(node -> !voters.contains(node.id()))
+                .findFirst()
+                .orElseThrow();
+        cut(List.of(apart), List.of(leader));
+        cluster.result(cluster.send(leader, SET_ANN));
+        cluster.runFor(UserCalls.RIGHTS_LEASE.multipliedBy(2));
+
+        boolean admitted = admitsAnn(apart);
+        cluster.simulator.network().heal();
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+        assertThat(admitsAnn(apart)).isTrue();
+        KnownIssue.expectedToFail(
+                "admitted during the cut",
+                () -> assertThat(admitted).as("admitted during the cut").isTrue());
+    }
+
+    @Test
     void aNodeThatMissesOnlyTheMetadataLeaderLearnsOfARevocationThroughAVoter() {
         List<TestNode> holders = leaveAnnsRangeToTwoOfFive();
         TestNode leader = cluster.withId(cluster.status().metaLeader());
