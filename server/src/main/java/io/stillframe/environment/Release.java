@@ -12,9 +12,10 @@ public final class Release {
 
     public static final int V0_7_0 = 7;
     public static final int V0_7_1 = 8;
+    public static final int V0_8_0 = 9;
 
     /** What this build reports. No gate may name it, or the next upgrade would shut that gate again. */
-    public static final int CURRENT = V0_7_1;
+    public static final int CURRENT = V0_8_0;
 
     private Release() {}
 
@@ -24,6 +25,7 @@ public final class Release {
             case V0_6_0 -> "0.6.0";
             case V0_7_0 -> "0.7.0";
             case V0_7_1 -> "0.7.1";
+            case V0_8_0 -> "0.8.0";
             default -> null;
         };
     }

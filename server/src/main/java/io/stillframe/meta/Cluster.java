@@ -1,6 +1,7 @@
 package io.stillframe.meta;
 
 import io.stillframe.access.AuditLog;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.environment.Tuning;
 import io.stillframe.net.Connection.Role;
@@ -39,6 +40,11 @@ public interface Cluster {
      * leader knows what the rows that it found say. Any thread may ask.
      */
     boolean hasReached(int release);
+
+    /** Whether the upgrade that turns the feature on has been finalized. Any thread may ask. */
+    default boolean has(Feature feature) {
+        return hasReached(feature.release());
+    }
 
     /** Whether the metadata leader has answered this node since its start. Until then its view may be old. Any thread may ask. */
     boolean hasNews();

@@ -1,6 +1,7 @@
 package io.stillframe.range.host;
 
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Feature;
 import io.stillframe.range.RangeListener;
 import io.stillframe.range.peer.Peers;
 import io.stillframe.range.txn.Courier;
@@ -31,5 +32,10 @@ public record RangeHostConfig(
 
     public boolean hasReached(int release) {
         return reachedReleases.test(release);
+    }
+
+    /** Whether the upgrade that turns the feature on has been finalized. */
+    public boolean has(Feature feature) {
+        return hasReached(feature.release());
     }
 }

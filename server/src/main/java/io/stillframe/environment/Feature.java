@@ -1,0 +1,49 @@
+package io.stillframe.environment;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+
+/**
+ * All that a release stores or sends which the release before it would misread or undo. Each is off until the upgrade to
+ * its release is finalized, so that any node can go back until then.
+ */
+public enum Feature {
+    REMNANTS(Release.V0_8_0, "keeping the keys of a stale replica that a copy does not replace"),
+
+    RUNNING_TIME(Release.V0_8_0, "leaving outages and jumps of the clocks out of the age of history and backups"),
+
+    HEARD_STAMPS(Release.V0_8_0, "stamping writes above the time that a majority has told"),
+
+    HISTORY_LEDGER(Release.V0_8_0, "the ledger of breaks in history"),
+
+    VERSION_SUMS(Release.V0_8_0, "sums of the versions in a backup's catalog"),
+
+    TRANSACTION_NOTES(Release.V0_8_0, "refusing a Redis transaction that a broken connection has cut"),
+
+    SCHEDULE_POLICY(Release.V0_8_0, "a schedule's tiers and pins");
+
+    private final int release;
+    private final String description;
+
+    Feature(int release, String description) {
+        this.release = release;
+        this.description = description;
+    }
+
+    /** The {@link Release} that brings it. */
+    public int release() {
+        return release;
+    }
+
+    public String description() {
+        return description;
+    }
+
+    /** The refusal of a request that needs this feature while it is off. */
+    public StillframeException refusal() {
+        return new StillframeException(
+                ErrorCode.ERR,
+                description + " needs the upgrade to " + Release.versionOf(release)
+                        + " to be final. Upgrade every node, then run: stillframe upgrade finalize");
+    }
+}
