@@ -7,7 +7,7 @@
 **Cause.** No moment after the keys open can be restored before all their rows are saved. So the first round after that exported the whole import,
 and no other could count meanwhile. Restores of a prefix and rollbacks took the same path.
 
-**Fix.** The rows are exported before the keys open. After its last write the job waits, while `Openings` exports its span within `export.rate`, behind
+**Fix in 0.7.1,** which made requests wait for an export, and [was replaced](../keys-open-before-their-backup.md). The rows are exported before the keys open. After its last write the job waits, while `Openings` exports its span within `export.rate`, behind
 the rounds, which go on without those keys. The files then become part of one ordinary incremental, which takes a round's place and ends exactly as the keys open.
 It also reads the span for versions since the export, as a frozen node may repeat a load, and fails if there are any. Whatever fails, an ordinary round exports the rows as before.
 A job whose rows one node can export in three seconds does not wait.

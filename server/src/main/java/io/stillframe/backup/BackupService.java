@@ -239,6 +239,7 @@ public final class BackupService implements AutoCloseable {
         return new ExportLimits(
                 settings.get(Setting.EXPORT_SLOTS),
                 settings.get(Setting.EXPORT_RATE),
+                Math.max(settings.get(Setting.EXPORT_RATE), settings.get(Setting.RESTORE_RATE)),
                 Math.toIntExact(settings.get(Setting.EXPORT_PAGE_SIZE)),
                 settings.get(Setting.EXPORT_ADAPTIVE));
     }

@@ -186,6 +186,7 @@ public final class Admission implements AutoCloseable {
         }
         return switch (rates.limitOn(job)) {
             case NODE -> "the rate limit (export.rate)";
+            case LOADING -> "the rate limit for the rows of a restore or an import (restore.rate)";
             case JOB -> "its own rate limit (--rate)";
             case GOVERNOR -> "the adaptive throttle, which gives way to requests (export.throttle)";
         };
@@ -256,7 +257,7 @@ public final class Admission implements AutoCloseable {
                 return delay;
             }
             shortest = delay.compareTo(shortest) < 0 ? delay : shortest;
-            if (rates.isNodeBound(budgetBytes)) {
+            if (rates.isNodeBound(job, budgetBytes)) {
                 // Its turn is kept, or jobs with smaller pages would always get in first.
                 break;
             }
@@ -270,7 +271,8 @@ public final class Admission implements AutoCloseable {
      */
     private List<Long> jobsInTurn() {
         return jobsWaiting()
-                .sorted(Comparator.comparing(job -> !RoundNumbers.isUrgent(job)))
+                .sorted(Comparator.comparing((Long job) -> !RoundNumbers.isOfLoadedRows(job))
+                        .thenComparing(job -> !RoundNumbers.isUrgent(job)))
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package io.stillframe.backup.admission;
 
 import io.stillframe.backup.work.JobRate;
+import io.stillframe.backup.work.RoundNumbers;
 import io.stillframe.governor.ByteRate;
 import io.stillframe.governor.Flow;
 import io.stillframe.governor.Governor;
@@ -26,6 +27,7 @@ final class ExportRates {
     /** What holds a page back. */
     enum Limit {
         NODE,
+        LOADING,
         JOB,
         GOVERNOR
     }
@@ -33,12 +35,13 @@ final class ExportRates {
     /** What was paid for a page in advance. */
     record Advance(long job, long scannedBytes, long savedBytes) {}
 
-    private record OfJob(JobRate given, ByteRate ceiling, Flow flow) {}
+    private record OfJob(JobRate given, ByteRate nodeCeiling, ByteRate ceiling, Flow flow) {}
 
     private final Loop loop;
     private final Governor governor;
     private final ByteRate ceiling;
     private final OfJob usual;
+    private final OfJob loadedRows;
     private final Floor floor = new Floor();
     private final Map<Long, OfJob> byJob = new HashMap<>();
     private double savedPerScanned = 1;
@@ -50,11 +53,13 @@ final class ExportRates {
         this.loop = loop;
         this.governor = governor;
         this.ceiling = new ByteRate(loop::nanoTime);
-        this.usual = new OfJob(JobRate.USUAL, new ByteRate(loop::nanoTime), governor.newFlow(Urgency.EXPORT));
+        this.usual = new OfJob(JobRate.USUAL, ceiling, new ByteRate(loop::nanoTime), governor.newFlow(Urgency.EXPORT));
+        this.loadedRows = new OfJob(JobRate.USUAL, new ByteRate(loop::nanoTime), usual.ceiling(), usual.flow());
     }
 
     void configure(ExportLimits limits) {
         ceiling.set(limits.bytesPerSecond());
+        loadedRows.nodeCeiling().set(limits.loadedBytesPerSecond());
         adaptive = limits.adaptive();
         applyLeast(usual);
         byJob.values().forEach(this::applyLeast);
@@ -74,7 +79,7 @@ final class ExportRates {
             byJob.remove(job);
             return;
         }
-        OfJob next = new OfJob(given, before == usual ? new ByteRate(loop::nanoTime) : before.ceiling(), flow);
+        OfJob next = new OfJob(given, ceiling, before == usual ? new ByteRate(loop::nanoTime) : before.ceiling(), flow);
         next.ceiling().set(given.most() == 0 ? ByteRate.UNLIMITED : given.most());
         applyLeast(next);
         byJob.put(job, next);
@@ -83,22 +88,22 @@ final class ExportRates {
     /** The size of the job's next page. */
     int pageBytes(long job, int bytesMax) {
         OfJob rates = of(job);
-        int underCeilings = rates.ceiling().stepBytes(ceiling.stepBytes(bytesMax));
+        int underCeilings = rates.ceiling().stepBytes(rates.nodeCeiling().stepBytes(bytesMax));
         return (int) Math.min(underCeilings, rates.flow().stepBytes(underCeilings) / savedPerScanned);
     }
 
     Duration delayFor(long job, int pageBytes) {
         OfJob rates = of(job);
         Duration ofCeilings = Collections.max(
-                List.of(ceiling.delayFor(pageBytes), rates.ceiling().delayFor(pageBytes)));
+                List.of(rates.nodeCeiling().delayFor(pageBytes), rates.ceiling().delayFor(pageBytes)));
         Duration ofGovernor = rates.flow().delay();
         ceilingBoundInPeriod |= rates.flow() == usual.flow() && ofCeilings.compareTo(ofGovernor) > 0;
         return Collections.max(List.of(ofCeilings, ofGovernor));
     }
 
-    /** Whether the node's ceiling, which all jobs share, has no room for the page yet. */
-    boolean isNodeBound(int pageBytes) {
-        return ceiling.delayFor(pageBytes).isPositive();
+    /** Whether the node's ceiling, which other jobs share, has no room for the job's page yet. */
+    boolean isNodeBound(long job, int pageBytes) {
+        return of(job).nodeCeiling() == ceiling && ceiling.delayFor(pageBytes).isPositive();
     }
 
     Advance payForPage(long job, int pageBytes) {
@@ -125,9 +130,13 @@ final class ExportRates {
     /** The lowest of the job's rates. */
     Limit limitOn(long job) {
         OfJob rates = of(job);
-        long lowerCeiling = Math.min(ceiling.bytesPerSecond(), rates.ceiling().bytesPerSecond());
+        long lowerCeiling =
+                Math.min(rates.nodeCeiling().bytesPerSecond(), rates.ceiling().bytesPerSecond());
         if (rates.flow().bytesPerSecond() < lowerCeiling) {
             return Limit.GOVERNOR;
+        }
+        if (rates == loadedRows) {
+            return Limit.LOADING;
         }
         return lowerCeiling == ceiling.bytesPerSecond() ? Limit.NODE : Limit.JOB;
     }
@@ -153,7 +162,7 @@ final class ExportRates {
     }
 
     private void charge(OfJob rates, long scannedBytes, long savedBytes) {
-        ceiling.charge(scannedBytes);
+        rates.nodeCeiling().charge(scannedBytes);
         rates.ceiling().charge(scannedBytes);
         rates.flow().charge(savedBytes);
     }
@@ -166,6 +175,6 @@ final class ExportRates {
     }
 
     private OfJob of(long job) {
-        return byJob.getOrDefault(job, usual);
+        return RoundNumbers.isOfLoadedRows(job) ? loadedRows : byJob.getOrDefault(job, usual);
     }
 }

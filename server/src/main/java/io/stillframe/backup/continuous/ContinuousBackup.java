@@ -5,14 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.RoundId;
-import io.stillframe.backup.jobs.LoadedRows;
 import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.tasks.Crew;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
-import io.stillframe.backup.work.RoundNumbers;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -20,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,19 +96,16 @@ public final class ContinuousBackup implements AutoCloseable {
             host.onGap();
         }
 
-        RoundExport round(long from, long asOf) {
-            return exportOf(new RoundId(term.cluster().clusterId(), number, from, asOf).toString());
-        }
-
-        void start(RoundExport round, long from, long asOf, Supplier<CompletableFuture<?>> first, Runnable onSaved) {
-            long stream = RoundNumbers.of(schedule, number);
+        void start(long from, long asOf, Supplier<CompletableFuture<?>> first, Runnable onSaved) {
+            RoundId id = new RoundId(term.cluster().clusterId(), number, from, asOf);
+            RoundExport round = new RoundExport(term, times, collection, schedule, id, serials, setbacks);
             running = round;
             startedFrom = from;
             endsAt = asOf;
             startedAtNanos = nowNanos();
             Futures.attempt(() -> first.get()
                             .thenComposeAsync(
-                                    _ -> round.run(from, asOf, stream, host.configuration(), () -> onGap(round)),
+                                    _ -> round.run(host.configuration(), () -> onGap(round)),
                                     term.cluster().loop()))
                     .whenCompleteAsync(
                             (_, failure) -> {
@@ -160,7 +154,6 @@ public final class ContinuousBackup implements AutoCloseable {
     private final ReadBacks readBacks;
     private final Level shortest;
     private final Level wider;
-    private final Openings openings;
     private boolean closed;
     private boolean deleting;
     private @Nullable String deletingTrouble;
@@ -187,7 +180,6 @@ public final class ContinuousBackup implements AutoCloseable {
         readBacks = new ReadBacks(term, crew, schedule, "folding");
         shortest = new Level(0);
         wider = new Level(1);
-        openings = new Openings(term, schedule, this::exportOf);
     }
 
     public Location location() {
@@ -198,7 +190,6 @@ public final class ContinuousBackup implements AutoCloseable {
     public void advance() {
         Reach reach = host.reach();
         long asOf = term.time() - SETTLED.toNanos();
-        openings.advance(reach.saved());
         if (asOf - reach.saved() > BACKLOG_MAX.toNanos()) {
             shortest.stop();
             wider.stop();
@@ -206,15 +197,15 @@ public final class ContinuousBackup implements AutoCloseable {
         }
         shortest.stopIfNeedless(reach.saved());
         wider.stopIfNeedless(reach.folded());
-        if (shortest.running == null) {
-            openings.takeDueBy(asOf).ifPresent(due -> startShortest(due.export(), reach.saved(), due.asOf()));
-        }
         if (shortest.isFree() && asOf > reach.saved()) {
-            startShortest(shortest.round(reach.saved(), asOf), reach.saved(), asOf);
+            shortest.start(
+                    reach.saved(),
+                    asOf,
+                    () -> times.useForRound(asOf),
+                    () -> host.save(host.reach().withSaved(asOf)));
         }
         if (wider.isFree() && reach.saved() - reach.folded() >= foldNanos) {
             wider.start(
-                    wider.round(reach.folded(), reach.saved()),
                     reach.folded(),
                     reach.saved(),
                     () -> CompletableFuture.completedFuture(true),
@@ -223,17 +214,6 @@ public final class ContinuousBackup implements AutoCloseable {
         if (!deleting && reach.folded() != deletedAtFold) {
             deleteFolded(reach.folded());
         }
-    }
-
-    /** Completes once the keys can open without holding up the rounds. */
-    public CompletableFuture<Void> prepareFor(LoadedRows rows) {
-        return openings.add(rows);
-    }
-
-    /** The times at which it has yet to read such rows. */
-    public LongStream loadTimes() {
-        return LongStream.concat(
-                openings.readTimes(), Stream.ofNullable(shortest.running).flatMapToLong(RoundExport::loadTime));
     }
 
     /** What keeps the newest changes from being saved, if anything is known to. */
@@ -254,23 +234,9 @@ public final class ContinuousBackup implements AutoCloseable {
     public void close() {
         shortest.stop();
         wider.stop();
-        openings.close();
         closed = true;
         readBacks.close();
         collection.close();
-    }
-
-    private RoundExport exportOf(String id) {
-        return new RoundExport(term, times, collection, id, serials, setbacks);
-    }
-
-    private void startShortest(RoundExport round, long from, long asOf) {
-        shortest.start(
-                round,
-                from,
-                asOf,
-                () -> times.useForRound(asOf),
-                () -> host.save(host.reach().withSaved(asOf)));
     }
 
     /** What the newest fold replaced stays until the next one, for those who are reading it. */

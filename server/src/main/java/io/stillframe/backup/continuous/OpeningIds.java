@@ -1,21 +1,15 @@
 package io.stillframe.backup.continuous;
 
-import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.RoundId;
-import io.stillframe.backup.jobs.LoadedRows;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Names the incrementals of {@link Openings}. A round's id would not do, since their files precede their window. */
+/** Knows the incrementals in which release 0.7.1 saves a job's rows before its keys open, since it may leave one unfinished. */
 public final class OpeningIds {
     private static final Pattern FORM = Pattern.compile("\\d{8}-\\d{6}-(.+)-load(\\d{1,18})-\\d+");
 
     private OpeningIds() {}
-
-    static String of(String clusterId, LoadedRows rows) {
-        return Layout.idAt(rows.at()) + clusterId + "-load" + rows.job() + "-" + rows.at();
-    }
 
     /** Whether it is such an incremental of this cluster, or one of its rounds. No job has a row for either. */
     public static boolean isRoundOrOpening(String backupId, String clusterId) {

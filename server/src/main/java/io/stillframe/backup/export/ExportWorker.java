@@ -202,7 +202,7 @@ final class ExportWorker implements Worker {
 
     /** The frequent rounds use few lanes: each lane makes its own file, and takes a core from requests while it runs. */
     private int lanesWanted() {
-        return RoundNumbers.isUrgent(assignment.job())
+        return RoundNumbers.isUrgent(job()) && !RoundNumbers.isOfLoadedRows(job())
                 ? Math.clamp(Math.ceilDiv(assignment.queued(), EXTENTS_PER_LANE_OF_ROUND), 1, node.lanesPerJob())
                 : node.lanesPerJob();
     }

@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,11 +93,6 @@ public final class Coordinator {
     /** The listener may add to the commit that ends a job. */
     public void onJobEnd(BiConsumer<Job, Changes> listener) {
         endListener = listener;
-    }
-
-    /** A restore or an import beside which backups go on keeps its keys closed until the listener's answer. */
-    public void beforeKeysOpen(Function<LoadedRows, CompletableFuture<Void>> listener) {
-        restores.beforeKeysOpen(listener);
     }
 
     public ReadTimes times() {
@@ -315,7 +309,7 @@ public final class Coordinator {
         }
         summariser.summariseIfDue(job);
         String objection = protections.objection(job, run == null ? null : run.waitingFor());
-        if (objection == null || (run != null && run.cutWaitShort())) {
+        if (objection == null) {
             return;
         }
         if (job.phase().isSteerable()) {

@@ -92,7 +92,7 @@ final class ImportProcedure implements Procedure {
             case WORKING ->
                 fences.seal()
                         .thenCompose(_ -> takeRows(job, run))
-                        .thenCompose(outcome -> restores.afterLoading(job.with(outcome), run));
+                        .thenCompose(outcome -> restores.afterLastWrite(job.with(outcome), Phase.FINISHING));
             case FOLLOWING, ERASING, UNFENCING, FINISHING, ENDED -> restores.step(job, run);
         };
     }

@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The carrying out of one phase of one job. Any change to the job's row stops it, and its result is then ignored. */
@@ -34,7 +33,6 @@ final class PhaseRun {
     private final Outage outage;
     private @Nullable ExtentDispatcher dispatcher;
     private CompletableFuture<?> elsewhere = CompletableFuture.allOf();
-    private @Nullable CompletableFuture<Void> optionalWait;
     private @Nullable String activity;
     private @Nullable String setback;
     private boolean stopped;
@@ -123,19 +121,6 @@ final class PhaseRun {
     void goOn() {
         outage.end();
         setback = null;
-    }
-
-    /** A wait that the job can do without. A step that is tried again does not begin it again. */
-    CompletableFuture<Void> waitIfAble(Supplier<CompletableFuture<Void>> wait) {
-        if (optionalWait == null) {
-            optionalWait = wait.get().copy();
-        }
-        return optionalWait;
-    }
-
-    /** False unless such a wait was under way. */
-    boolean cutWaitShort() {
-        return optionalWait != null && optionalWait.complete(null);
     }
 
     /** Says what the step waits for from here on. */

@@ -16,7 +16,6 @@ import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
 import io.stillframe.runtime.Invariants;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,18 +41,15 @@ final class RestoreProcedure implements Procedure {
     }
 
     private final Term term;
-    private final JobStore store;
     private final ReadTimes times;
     private final Provenance provenance;
     private final Inheritance inheritance;
     private final Standby standby;
     private final RestoreRanges ranges;
     private final RestoreHolds holds;
-    private Function<LoadedRows, CompletableFuture<Void>> beforeKeysOpen = _ -> CompletableFuture.allOf();
 
     RestoreProcedure(Term term, JobStore store, ReadTimes times, Provenance provenance, Inheritance inheritance) {
         this.term = term;
-        this.store = store;
         this.times = times;
         this.provenance = provenance;
         this.inheritance = inheritance;
@@ -67,10 +63,6 @@ final class RestoreProcedure implements Procedure {
                         .filter(job -> job.phase() == Phase.FOLLOWING)
                         .flatMap(job -> standby.warning(job).stream())
                         .toList());
-    }
-
-    void beforeKeysOpen(Function<LoadedRows, CompletableFuture<Void>> listener) {
-        beforeKeysOpen = listener;
     }
 
     @Override
@@ -234,23 +226,7 @@ final class RestoreProcedure implements Procedure {
         return run.work(workOf(job, fence))
                 .thenCompose(outcome -> job.order().mode() == RestoreMode.FOLLOW
                         ? completedFuture(job.in(Phase.FOLLOWING))
-                        : afterLoading(job.with(outcome), run));
-    }
-
-    /** The job has all its rows. It can still be paused or cancelled while it waits here. */
-    CompletableFuture<Job> afterLoading(Job job, PhaseRun run) {
-        if (job.holdsUpBackups()) {
-            return afterLastWrite(job, Phase.FINISHING);
-        }
-        return term.nowIn(job.order().span()).thenCompose(now -> {
-            CompletableFuture<Void> saved =
-                    run.waitIfAble(() -> beforeKeysOpen.apply(new LoadedRows(store, job, run, now)));
-            if (saved.isDone()) {
-                return completedFuture(visibleAfter(now, job).in(Phase.FINISHING));
-            }
-            run.proceed("continuous backup to save its rows. `schedule pause` opens its keys at once");
-            return saved.thenCompose(_ -> afterLastWrite(job, Phase.FINISHING));
-        });
+                        : afterLastWrite(job.with(outcome), Phase.FINISHING));
     }
 
     private static Location expectedAt(Job job) {

@@ -7,7 +7,6 @@ import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.backup.continuous.Reach;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.JobsInRepair;
-import io.stillframe.backup.jobs.LoadedRows;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import java.util.ArrayList;
@@ -18,9 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,17 +55,6 @@ final class ContinuousSchedules {
             }
         }
         allRounds().forEach(ContinuousBackup::advance);
-    }
-
-    /** Completes once the keys can open without holding up any schedule's rounds. */
-    CompletableFuture<Void> prepareFor(LoadedRows rows) {
-        return CompletableFuture.allOf(
-                allRounds().map(rounds -> rounds.prepareFor(rows)).toArray(CompletableFuture[]::new));
-    }
-
-    /** The times at which the schedule has yet to read such rows. */
-    LongStream loadTimes(Schedule schedule) {
-        return Stream.ofNullable(running.get(schedule.id())).flatMapToLong(ContinuousBackup::loadTimes);
     }
 
     /**

@@ -101,8 +101,7 @@ final class HeldHistory {
                 schedule.lastSuccess(),
                 continuous.neededFrom(schedule),
                 store.reachOf(schedule).saved());
-        return LongStream.concat(ends, continuous.loadTimes(schedule))
-                .sorted()
+        return ends.sorted()
                 .filter(end -> isRetained(end) && disksAllow(schedule, end))
                 .mapToObj(end -> new Protection(
                         ScheduleStore.owner(schedule.id()), times.historyFor(end), expiryOf(schedule, end)))

@@ -78,7 +78,6 @@ public final class Scheduler {
                 .filter(schedule -> schedule.lastSuccess() > 0)
                 .forEach(schedule -> scheduler.pruning.request(schedule.id()));
         coordinator.onJobEnd(scheduler::onJobEnd);
-        coordinator.beforeKeysOpen(scheduler.continuous::prepareFor);
         Chore<Schedule> ticking = new Chore<>(schedule -> "schedule " + schedule.id(), scheduler::tick);
         term.repeatWithTime(TICK, () -> ticking.runFor(store.all()));
         term.repeatWithTime(TICK, scheduler.pruning::forgetDropped);

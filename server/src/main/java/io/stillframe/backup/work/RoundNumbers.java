@@ -11,9 +11,13 @@ public final class RoundNumbers {
         return -(2 * schedule + level);
     }
 
-    /** For the rows of restores and imports that a schedule exports before their keys open. */
-    public static long ofOpenings(long schedule) {
-        return of(BEYOND_SCHEDULES + schedule, 1);
+    /** For the part of a shortest round that reads the keys of restores and imports. */
+    public static long ofLoadedRows(long schedule) {
+        return of(BEYOND_SCHEDULES + schedule, 0);
+    }
+
+    public static boolean isOfLoadedRows(long job) {
+        return isUrgent(job) && job <= ofLoadedRows(0);
     }
 
     public static boolean isRound(long job) {

@@ -124,7 +124,7 @@ class AdmissionTest {
 
     @Test
     void secondReadingsTakeTurnsWithTheNodesOwnPages() {
-        configure(new ExportLimits(1, ByteRate.UNLIMITED, MIB, false));
+        configure(new ExportLimits(1, ByteRate.UNLIMITED, ByteRate.UNLIMITED, MIB, false));
         confirm(50);
         export(1, 4);
         simulator.runFor(ofSeconds(1));
@@ -161,7 +161,7 @@ class AdmissionTest {
         simulator.runFor(ofSeconds(5));
         long before = data.scannedBytes;
 
-        configure(new ExportLimits(4, ByteRate.UNLIMITED, 4096, false));
+        configure(new ExportLimits(4, ByteRate.UNLIMITED, ByteRate.UNLIMITED, 4096, false));
         simulator.runFor(ofMillis(100));
 
         assertThat(data.scannedBytes).isGreaterThan(before + 10 * 4096);
@@ -252,7 +252,7 @@ class AdmissionTest {
 
     @Test
     void aShortJobKeepsTheFloorEvenWithASecondLostAtItsEnds() {
-        configure(new ExportLimits(4, 200 * MIB, MIB, true));
+        configure(new ExportLimits(4, 200 * MIB, ByteRate.UNLIMITED, MIB, true));
         loop.repeat(ofMillis(2), () -> governor.recordWrite(20 * MILLISECOND));
         simulator.runFor(ofSeconds(5));
         export(1, 4);
@@ -264,9 +264,9 @@ class AdmissionTest {
     @Test
     void whatTheCeilingHeldBackIsNotMadeUp() {
         startAdaptiveExport(_ -> 20 * MILLISECOND);
-        configure(new ExportLimits(4, MIB, MIB, true));
+        configure(new ExportLimits(4, MIB, ByteRate.UNLIMITED, MIB, true));
         simulator.runFor(ofSeconds(20));
-        configure(new ExportLimits(4, 200 * MIB, MIB, true));
+        configure(new ExportLimits(4, 200 * MIB, ByteRate.UNLIMITED, MIB, true));
         simulator.runFor(ofSeconds(1));
 
         assertThat(scannedInASecond()).isLessThan(38_000_000L);
@@ -314,7 +314,7 @@ class AdmissionTest {
 
     /** Runs writes, whose latency depends on the export rate, for a while without an export and then with one. */
     private void startAdaptiveExport(LongUnaryOperator latencyAtRate) {
-        configure(new ExportLimits(4, 200 * MIB, MIB, true));
+        configure(new ExportLimits(4, 200 * MIB, ByteRate.UNLIMITED, MIB, true));
         loop.repeat(
                 ofMillis(2),
                 () -> governor.recordWrite(
@@ -365,6 +365,6 @@ class AdmissionTest {
     }
 
     private static ExportLimits fixed(long bytesPerSecond) {
-        return new ExportLimits(4, bytesPerSecond, MIB, false);
+        return new ExportLimits(4, bytesPerSecond, ByteRate.UNLIMITED, MIB, false);
     }
 }
