@@ -7,6 +7,7 @@ import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RepairCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.meta.Admin;
@@ -73,6 +74,11 @@ final class SavedCluster implements AutoCloseable {
 
     static final User RISK = new User(List.of(Key.of("orders/")), List.of(Key.of("risk/")), false, false);
 
+    static final RepairCalls.RepairRanges REPAIR =
+            new RepairCalls.RepairRanges(List.of(2, 3), null, null, false, false, true, false);
+
+    static final String AFTER_REPAIR = "after the repair";
+
     private static final int KEYS = 60;
     private static final long MEMORY_BYTES = 128 << 20;
 
@@ -104,12 +110,15 @@ final class SavedCluster implements AutoCloseable {
         cluster.runFor(Duration.ofSeconds(1));
     }
 
-    /** Takes the path of the zip file to make, and an empty folder to work in. */
+    /** Takes the path of the zip file to make, an empty folder to work in, and a third word if the cluster is to end with a repair. */
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[1]);
         try (SavedCluster saved = new SavedCluster(folder, new Simulator(1).withSeveralRangeLoops(), 3);
                 FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
             saved.fill();
+            if (arguments.length > 2) {
+                saved.repair();
+            }
             // Closing would flush the stores. As after a crash, the last round is only in the logs.
             SavedFiles.copy(folder, zip.getPath("/"));
         }
@@ -251,6 +260,15 @@ final class SavedCluster implements AutoCloseable {
         putExpiring("expiring/last");
         leaveTransactionsPrepared();
         assertThat(cluster.nodes).anyMatch(node -> node.process.rangeLoops() > 1);
+    }
+
+    /** The transactions end first. Only the first node is left. */
+    private void repair() {
+        cluster.runFor(Duration.ofSeconds(30));
+        cluster.nodes.subList(1, 3).forEach(TestNode::kill);
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.eventually("the repair's end", () -> cluster.call(REPAIR).waitingFor() == null);
+        cluster.put(AFTER_REPAIR, AFTER_REPAIR);
     }
 
     private void putExpiring(String key) {

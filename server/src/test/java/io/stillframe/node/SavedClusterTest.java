@@ -7,6 +7,7 @@ import io.stillframe.access.User;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** If this fails, users' data no longer opens. Teach the new code the old format; never replace the fixture. */
 class SavedClusterTest {
@@ -40,7 +42,8 @@ class SavedClusterTest {
         "data-format-3.zip, 3, true",
         "data-format-4.zip, 3, true",
         "data-0.6.0.zip, 3, true",
-        "data-0.7.0.zip, 3, true"
+        "data-0.7.0.zip, 3, true",
+        "data-0.7.1.zip, 3, true"
     })
     void dataDirectoriesOfEveryEarlierVersionOpenWhole(
             String fixture, long pausedJob, boolean restored, @TempDir Path folder) throws IOException {
@@ -74,9 +77,11 @@ class SavedClusterTest {
         }
     }
 
-    @Test
-    void usersDeadlinesAndPreparedTransactionsOfVersion07OpenWhole(@TempDir Path folder) throws IOException {
-        unpack("data-0.7.0.zip", folder);
+    @ParameterizedTest
+    @ValueSource(strings = {"data-0.7.0.zip", "data-0.7.1.zip"})
+    void usersDeadlinesAndPreparedTransactionsOfVersion07OpenWhole(String fixture, @TempDir Path folder)
+            throws IOException {
+        unpack(fixture, folder);
         try (SavedCluster saved = new SavedCluster(folder, 2)) {
             cluster = saved.cluster;
             cluster.awaitServing();
@@ -85,6 +90,27 @@ class SavedClusterTest {
             assertThat(SavedCluster.UNDECIDED).map(cluster::get).containsExactly("before", "before");
             assertThat(cluster.call(new UserCalls.ListUsers()).users())
                     .isEqualTo(Map.of("risk", SavedCluster.RISK, "former", User.REVOKED));
+            assertSameDeadlines();
+        }
+    }
+
+    @Test
+    void theSurvivorOfARepairKeepsItsKeysAndTheReport(@TempDir Path folder) throws IOException {
+        unpack("data-0.7.1-repaired.zip", folder);
+        try (SavedCluster saved = new SavedCluster(folder, 2, 1)) {
+            cluster = saved.cluster;
+            cluster.awaitServing();
+
+            assertThat(cluster.get(SavedCluster.AFTER_REPAIR)).isEqualTo(SavedCluster.AFTER_REPAIR);
+            assertThat(SavedCluster.COMMITTED).map(cluster::get).containsExactly("after", "after");
+            assertThat(keysAt(cluster.put("written", "later")))
+                    .isEqualTo(SavedCluster.stateAfter(SavedCluster.ROUNDS - 1));
+            assertThat(cluster.call(SavedCluster.REPAIR).spans())
+                    .extracting(RepairedSpan::exactThrough)
+                    .containsExactlyInAnyOrder(1893456304494703182L, 1893456306170931287L, 1893456303576859369L);
+            assertThat(cluster.call(new UserCalls.ListUsers()).users().values())
+                    .hasSize(2)
+                    .allMatch(User::isShutOut);
             assertSameDeadlines();
         }
     }

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -46,7 +45,6 @@ final class Caller {
     private final SimProcess process;
     private final ClientOptions options;
     private final Map<Key, Long> knownVersions = new HashMap<>();
-    private final AtomicBoolean upgrading;
     private AsyncClient client;
     private Runnable afterEachAnswer = () -> {};
     private long newestSeen;
@@ -56,7 +54,7 @@ final class Caller {
     Caller(World world, String name, Duration timeout) {
         simulator = world.simulator();
         history = world.history();
-        upgrading = world.upgrading();
+
         machine = simulator.newMachine(name);
         process = machine.start();
         loop = process.newLoop("client");
@@ -95,7 +93,7 @@ final class Caller {
 
     CompletableFuture<?> write(Write write) {
         WriteCall call = history.beginWrite(machine.name(), write, newestSeen);
-        boolean upgrades = upgrading.get();
+
         CompletableFuture<?> answered = client.write(write).whenComplete((answer, failure) -> {
             if (failure == null) {
                 history.endWrite(call, answer);
@@ -108,11 +106,7 @@ final class Caller {
                     write.steps().forEach(step -> knownVersions.put(step.key(), answer.timestamp()));
                 }
             } else {
-                // The gate's ERR says nothing of the keys, unlike a failed step's.
-                boolean gated = upgrades
-                        && Futures.messageOf(failure)
-                                .equals(Response.Failure.needsUpgrade(write).message());
-                history.failWrite(call, gated ? ErrorCode.NOT_UPGRADED : Futures.codeOf(failure));
+                history.failWrite(call, Futures.codeOf(failure));
             }
         });
         track("writes", answered, false, _ -> {});
@@ -182,23 +176,16 @@ final class Caller {
 
     private <T> void track(String kind, CompletableFuture<T> request, boolean usesTimestamp, Consumer<T> onAnswer) {
         outstanding++;
-        boolean upgrades = upgrading.get();
+
         request.thenAccept(onAnswer).whenComplete((_, failure) -> {
             outstanding--;
             ErrorCode code = failure == null ? null : Futures.codeOf(failure);
             simulator.count(kind + ": " + (code == null ? "answered" : code));
             // The history judges whether a write had reason to fail.
-            boolean failedWrite =
-                    (code == ErrorCode.ERR && kind.equals("writes")) || (upgrades && code == ErrorCode.CROSSGROUP);
-            boolean metOldNode = upgrades
-                    && code == ErrorCode.ERR
-                    && Futures.messageOf(failure).startsWith("a reverse scan");
+            boolean failedWrite = code == ErrorCode.ERR && kind.equals("writes");
             if (code == null) {
                 afterEachAnswer.run();
-            } else if (!failedWrite
-                    && !metOldNode
-                    && !OUTAGES.contains(code)
-                    && !(usesTimestamp && BAD_TIMES.contains(code))) {
+            } else if (!failedWrite && !OUTAGES.contains(code) && !(usesTimestamp && BAD_TIMES.contains(code))) {
                 simulator.fail(
                         machine.name() + "'s " + kind + " must not fail with " + Futures.messageOf(failure), failure);
             }

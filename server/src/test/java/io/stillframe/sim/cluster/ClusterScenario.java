@@ -64,7 +64,7 @@ public final class ClusterScenario {
         });
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
         Misreader misreader = new Misreader(world, terminal, nemesis.unsound());
-        List<FeedConsumer> consumers = FeedConsumer.startAll(world, hosts);
+        List<FeedConsumer> consumers = FeedConsumer.startAll(world);
         Prober prober = new Prober(world, hosts);
         Operator operator = new Operator(world, terminal, nemesis);
         WholeCheck wholeCheck = new WholeCheck(world, terminal, hosts);

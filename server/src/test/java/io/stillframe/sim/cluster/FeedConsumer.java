@@ -22,7 +22,6 @@ final class FeedConsumer {
 
     private final World world;
     private final Simulator simulator;
-    private final List<Host> hosts;
     private final AsyncClient client;
     private final Span span;
     private final int limit;
@@ -31,10 +30,10 @@ final class FeedConsumer {
     private boolean hurrying;
     private boolean stopped;
 
-    private FeedConsumer(World world, List<Host> hosts, String name, Span span) {
+    private FeedConsumer(World world, String name, Span span) {
         this.world = world;
         this.simulator = world.simulator();
-        this.hosts = hosts;
+
         this.span = span;
         limit = simulator.pick(List.of(2, 20, 1000));
         SimProcess process = simulator.newMachine(name).start();
@@ -45,14 +44,12 @@ final class FeedConsumer {
         begin();
     }
 
-    static List<FeedConsumer> startAll(World world, List<Host> hosts) {
+    static List<FeedConsumer> startAll(World world) {
         if (!world.shape().has(Extra.FEEDS)) {
             return List.of();
         }
         Span some = world.keys().randomSpan(world.simulator().random());
-        return List.of(
-                new FeedConsumer(world, hosts, "consumer1", Span.ALL),
-                new FeedConsumer(world, hosts, "consumer2", some));
+        return List.of(new FeedConsumer(world, "consumer1", Span.ALL), new FeedConsumer(world, "consumer2", some));
     }
 
     /** On the healed cluster the feed must catch up. */
@@ -68,10 +65,6 @@ final class FeedConsumer {
     }
 
     private void begin() {
-        if (world.shape().has(Extra.UPGRADE) && !hosts.stream().allMatch(Host::isGateOpen)) {
-            later(this::begin);
-            return;
-        }
         client.now().whenComplete((now, failure) -> {
             if (failure == null) {
                 cursor = null;

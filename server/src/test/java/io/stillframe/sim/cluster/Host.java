@@ -50,7 +50,7 @@ final class Host implements NodeConfig.Listener {
     }
 
     Host(World world, String name, String zone) {
-        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.V0_6_0 : Release.CURRENT;
+        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.V0_7_1 : Release.CURRENT;
         this.world = world;
         this.zone = zone;
         simulator = world.simulator();

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -45,7 +44,6 @@ final class RedisCaller {
     private final Ledger ledger;
     private final Keyspace keys;
     private final String name;
-    private final AtomicBoolean upgrading;
     private final Map<Key, Long> knownVersions = new HashMap<>();
     private @Nullable PendingWatch pendingWatch;
 
@@ -57,7 +55,7 @@ final class RedisCaller {
         history = world.history();
         ledger = world.ledger();
         keys = world.keys();
-        upgrading = world.upgrading();
+
         this.name = name;
         this.link = link;
     }
@@ -204,13 +202,10 @@ final class RedisCaller {
                 name,
                 Stream.concat(steps.stream().map(Step::key), watched.stream()).toList());
         WriteCall call = history.beginWrite(name, new Write(conditions, steps, false), 0, start);
-        boolean upgrades = upgrading.get();
+
         link.add(words, reply -> {
             // The history judges whether a write had reason to fail.
-            if (succeeded(
-                    words.getFirst(),
-                    reply,
-                    upgrades ? Set.of(ErrorCode.ERR, ErrorCode.CROSSGROUP) : Set.of(ErrorCode.ERR))) {
+            if (succeeded(words.getFirst(), reply, Set.of(ErrorCode.ERR))) {
                 then.accept(call, reply);
             } else {
                 history.failWrite(call, ((RedisLink.Failure) requireNonNull(reply)).code());

@@ -63,7 +63,7 @@ final class Schedules {
                 continuous,
                 Pace.USUAL,
                 false);
-        boolean merges = create.requestId() % 2 == 0 && !world.shape().has(Extra.UPGRADE);
+        boolean merges = create.requestId() % 2 == 0;
         schedule = terminal.call(merges ? new ScheduleCalls.CreateMergingSchedule(create) : create)
                 .schedule();
         keepLooking();

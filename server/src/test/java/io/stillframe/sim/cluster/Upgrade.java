@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Restarts the hosts that begin on the previous release, on this one. Until the last has, nothing new may be used. */
 final class Upgrade {
@@ -17,13 +16,12 @@ final class Upgrade {
 
     private final Simulator simulator;
     private final List<Host> hosts;
-    private final AtomicBoolean upgrading;
 
     /** In most seeds it ends within the period, so that the gate opens amid faults. */
     Upgrade(World world, List<Host> hosts, Duration period) {
         simulator = world.simulator();
         this.hosts = hosts;
-        upgrading = world.upgrading();
+
         for (MemoryDestination destination : List.of(world.destination(), world.scheduleDestination())) {
             destination.alsoAroundEachCall((operation, name) -> {
                 if (WRITES.contains(operation) && isHeldBack()) {
@@ -59,9 +57,7 @@ final class Upgrade {
                 }
             }
         }
-        if (hosts.stream().allMatch(Host::isGateOpen)) {
-            upgrading.set(false);
-        } else {
+        if (!hosts.stream().allMatch(Host::isGateOpen)) {
             simulator.after(LOOK_PERIOD.toNanos(), this::look);
         }
     }

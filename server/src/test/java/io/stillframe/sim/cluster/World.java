@@ -13,13 +13,8 @@ import io.stillframe.storage.Store;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 
-/**
- * What all the actors in one run share.
- *
- * @param upgrading true from the start of a run with an upgrade until every node knows that it has ended
- */
+/** What all the actors in one run share. */
 record World(
         Simulator simulator,
         Shape shape,
@@ -28,8 +23,7 @@ record World(
         History history,
         MemoryDestination destination,
         MemoryDestination scheduleDestination,
-        Set<Store> misreadingStores,
-        AtomicBoolean upgrading) {
+        Set<Store> misreadingStores) {
 
     static World choose(Simulator simulator) {
         return choose(simulator, Set.of());
@@ -49,8 +43,7 @@ record World(
                 new History(simulator, ledger, shape.retention()),
                 new MemoryDestination(),
                 new MemoryDestination(),
-                Collections.newSetFromMap(new IdentityHashMap<>()),
-                new AtomicBoolean(shape.has(Extra.UPGRADE)));
+                Collections.newSetFromMap(new IdentityHashMap<>()));
     }
 
     MemoryDestination destinationAt(String uri) {

@@ -11,8 +11,9 @@ import java.util.regex.Pattern;
  *
  * <ul>
  *   <li>{@code name = items}
- *   <li>{@code name 1 2 = items}: what follows a first byte of 1 or 2
+ *   <li>{@code name 1 2 = items}: what follows a first byte of 1 or 2. {@code other} stands for all the rest
  *   <li>{@code 'name = patterns}: a string that matches one of these regular expressions
+ *   <li><code>{name 1 2 = item</code>: numbered fields up to the end, of which 1 and 2 hold that item, or else anything
  * </ul>
  *
  * An item is a name, {@code varint}, {@code id} (a varint above 0), {@code long} or {@code bytes}. {@code x*} is a list,
@@ -68,10 +69,28 @@ final class Grammar {
             require(item.substring(1), in.readBytes());
         } else if (item.startsWith("'")) {
             requireString(item, in.readString());
+        } else if (item.startsWith("{")) {
+            while (in.hasMore()) {
+                readField(item, in);
+            }
         } else {
             return readNamed(item, in);
         }
         return true;
+    }
+
+    /** A field starts with its number, a bit that lets a reader skip it, and two bits for its type. */
+    private void readField(String record, ByteReader in) {
+        int header = in.readInt();
+        List<String> content = rules.get(record + " " + (header >>> 3));
+        if (content == null && (header & 4) == 0) {
+            throw ByteReader.malformed("there is no field " + (header >>> 3) + " in " + record.substring(1));
+        }
+        if (content == null || content.isEmpty()) {
+            read(List.of("varint", "long", "bytes").get(header & 3), in);
+        } else {
+            read(content.getFirst().startsWith("{") ? "<" + content.getFirst() : content.getFirst(), in);
+        }
     }
 
     private boolean readNamed(String name, ByteReader in) {
@@ -89,10 +108,11 @@ final class Grammar {
             }
             default -> {
                 String rule = rules.containsKey(name) ? name : name + " " + in.readByte();
-                if (!rules.containsKey(rule)) {
+                List<String> items = rules.getOrDefault(rule, rules.get(name + " other"));
+                if (items == null) {
                     throw ByteReader.malformed("there is no " + rule);
                 }
-                return rules.get(rule).stream().allMatch(item -> read(item, in));
+                return items.stream().allMatch(item -> read(item, in));
             }
         }
         return true;

@@ -3,12 +3,10 @@ package io.stillframe.sim.release;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection;
-import io.stillframe.protocol.ByteReader;
 import io.stillframe.rpc.FrameKind;
 import io.stillframe.rpc.Hello;
 import io.stillframe.runtime.Loop;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -16,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The network of a node that reports the previous release. It fails the run at a frame which that release cannot read. */
 public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier isMember) implements ServerNetwork {
-    /** New calls whose senders expect the previous release to refuse them. So here they are refused too. */
-    private static final Set<String> PROBES = Set.of("AskLag", "TakePermit");
 
     @Override
     public Connection connect(String address, Loop loop, Receiver receiver) {
@@ -38,33 +34,10 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
                         : acceptor);
     }
 
-    private static boolean isProbe(byte[] frame) {
-        return frame.length > 0
-                && frame[0] == FrameKind.CALL.ordinal()
-                && PROBES.contains(atName(frame).readString());
-    }
-
-    private static byte[] withUnknownName(byte[] call) {
-        ByteReader in = new ByteReader(call);
-        return FrameKind.read(in)
-                .start(call.length + 1)
-                .writeVarint(in.readVarint())
-                .writeString(in.readString() + "?")
-                .writeBytes(in.readBytes())
-                .toBytes();
-    }
-
-    private static ByteReader atName(byte[] call) {
-        ByteReader in = new ByteReader(call);
-        in.readByte();
-        in.readVarint();
-        return in;
-    }
-
     /** States the previous release's format in its hello, by which clients know what not to send. */
     private static final class OldGreeter implements Connection {
-        private static final Hello.Support PROTOCOL = new Hello.Support(1, 1);
-        private static final Hello.Support FORMAT = new Hello.Support(Hello.FORMAT.oldest(), Hello.FORMAT.oldest());
+        private static final Hello.Support PROTOCOL = new Hello.Support(2, 1);
+        private static final Hello.Support FORMAT = new Hello.Support(3, 2);
 
         private final Connection connection;
         private boolean greeted;
@@ -121,9 +94,7 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
         public void onFrame(byte[] frame) {
             if (hello == null) {
                 hello = Hello.read(frame);
-            } else if (!hello.opensLink() && isProbe(frame)) {
-                receiver.onFrame(withUnknownName(frame));
-                return;
+
             } else if (frame.length > 0 && tap.isMember.getAsBoolean()) {
                 PreviousRelease.requireKnownFrame(tap.nodeAddress, hello.opensLink(), frame);
             }
