@@ -58,5 +58,9 @@ The test is `DisasterTest.aCollectionHasOneSuccessorAtATime`. A cluster with a n
 
 **Cost.** A recovery that is done over needs `--take-over`. The fault test declares one new cluster after another, so it now gives that. A store that hangs delays the command by 5 s.
 
-**Open.** Without a claim the operator's word stands: if the collection is out of reach or may not be written, or the restore's row has expired after 14 days.
-`DisasterTest.soHasOneThatTheSecondCannotReach` is expected to fail.
+**Third fix.** Without a claim the operator's word stood, so a second cluster was declared while the store was away. The second row above was a wrong choice: a cluster cannot
+tell a lost collection from a hidden rival, but it can refuse in both cases, and leave the word to `--take-over`. Two more triggers went with it. An unmounted share looks empty and
+took a claim that no rival saw, so the collection's id is checked first. And the collection's place was only in the job's row, which expires; it is now in the origin's row too, in a
+field that 0.7.1 ignores. `--undo` still works without the collection. The tests are `DisasterTest.soHasOneThatTheSecondCannotReach` and `soHasOneWhoseRestoreIsNoLongerOnRecord`.
+
+**Cost.** One more flag in a disaster that took the store too, or on a standby that may not write `holds/`.

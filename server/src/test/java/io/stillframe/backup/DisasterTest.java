@@ -5,7 +5,6 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
@@ -235,8 +234,29 @@ class DisasterTest extends ClusterFixture {
         declareSuccessor(spares.getFirst());
         beginOutage();
 
-        KnownIssue.expectedToFail(
-                "raise a throwable", () -> assertThatThrownBy(() -> declareSuccessor(spares.getLast())));
+        assertThatThrownBy(() -> declareSuccessor(spares.getLast())).hasMessageContaining("--take-over");
+        assertThat(spares.getLast().call(new FindOrigin()).origin()).isNull();
+
+        Origin origin = spares.getLast().call(new RecoveryCalls.DeclareSuccessor(false, true));
+        assertThat(spares.getLast().call(new FindOrigin()).origin()).isEqualTo(origin);
+        spares.getLast().call(new RecoveryCalls.DeclareSuccessor(true));
+        assertThat(spares.getLast().call(new FindOrigin()).origin()).isNull();
+    }
+
+    @Test
+    void soHasOneWhoseRestoreIsNoLongerOnRecord() {
+        TestCluster first = restoredSpare("first");
+        TestCluster second = restoredSpare("second");
+        String declared = declareSuccessor(first).clusterId();
+        cluster.nodes.forEach(TestNode::cutPower);
+        first.nodes.forEach(TestNode::cutPower);
+        second.set("history.retention", "10s");
+        for (int i = 0; i <= 500; i++) {
+            second.completed(second.call(new JobCalls.StartFingerprint(second.newRequestId(), NEWEST)));
+        }
+        second.until(JobCalls.ListJobs::new, list -> list.jobs().stream().noneMatch(job -> job.kind().loadsKeys()));
+
+        assertThatThrownBy(() -> declareSuccessor(second)).hasMessageContaining(declared);
     }
 
     private TestCluster restoredSpare(String name) {

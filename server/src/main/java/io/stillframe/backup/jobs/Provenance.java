@@ -1,5 +1,8 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.backup.work.Location;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.Archive;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.function.Predicate.not;
 
@@ -48,8 +51,13 @@ final class Provenance {
      *
      * @param liftedGate releases before 0.6.0 did not note this
      * @param successor whether an operator has since said that clients may follow. Only they know a drill from a recovery
+     * @param collection the one that was restored. Releases before 0.8.0 left that to the job's row
      */
-    record Row(String restoredFrom, long asOf, long job, boolean liftedGate, boolean successor) {}
+    record Row(String restoredFrom, long asOf, long job, boolean liftedGate, boolean successor, @Nullable Location collection) {
+        Row declared(boolean isSuccessor, @Nullable Location claimedIn) {
+            return new Row(restoredFrom, asOf, job, liftedGate, isSuccessor, claimedIn);
+        }
+    }
 
     /** The clusters that this one has taken keys over from. */
     record Former(List<String> ids) {}
@@ -168,7 +176,7 @@ final class Provenance {
         }
         String source = restore.succeeds() && restore.order().restoresAllKeys() ? restore.sourceCluster() : null;
         if (source != null) {
-            changes.put(table, KEY, new Row(source, restore.asOf(), restore.id(), isGated(), false));
+            changes.put(table, KEY, new Row(source, restore.asOf(), restore.id(), isGated(), false, collectionOf(restore)));
         }
     }
 
@@ -239,7 +247,7 @@ final class Provenance {
             }
             term.leader()
                     .changes()
-                    .put(table, KEY, new Row(row.restoredFrom(), row.asOf(), row.job(), row.liftedGate(), !call.undo()))
+                    .put(table, KEY, row.declared(!call.undo(), collectionOf(row)))
                     .commit();
             return originOf(row);
         });
@@ -247,27 +255,52 @@ final class Provenance {
 
     /**
      * Tells the collection that was restored, and gives any other cluster that has the claim there. The disaster may have
-     * taken the collection too, so without it the operator's word stands.
+     * taken the collection too, but only the operator can tell that from an outage which hides a rival.
      */
     private CompletableFuture<Optional<String>> claim(Row row, RecoveryCalls.DeclareSuccessor call) {
-        Job restore = store.find(row.job());
-        if (restore == null || !term.cluster().hasReached(Release.V0_7_1)) {
-            return completedFuture(Optional.empty());
-        }
+        Location collection = collectionOf(row);
         String own = term.cluster().clusterId();
-        CompletableFuture<Optional<String>> claimed = term.archives()
-                .call(
-                        restore.order().collection().withKeyFile(null),
-                        archive -> archive.successorClaims(row.restoredFrom())
-                                .change(present -> call.undo()
-                                        ? present.filter(not(own::equals))
-                                        : present.filter(_ -> !call.takeOver()).or(() -> Optional.of(own))));
+        CompletableFuture<Optional<String>> claimed = collection == null
+                ? Futures.failed(ErrorCode.ERR, "the collection that was restored is no longer on record")
+                : term.archives().call(collection, archive -> {
+                    requireRestored(archive, collection, row.restoredFrom());
+                    return archive.successorClaims(row.restoredFrom())
+                            .change(present -> call.undo()
+                                    ? present.filter(not(own::equals))
+                                    : present.filter(_ -> !call.takeOver()).or(() -> Optional.of(own)));
+                });
         return Futures.withTimeout(term.cluster().loop(), claimed, CLAIM_TIMEOUT, "the claim")
                 .thenApply(successor -> successor.filter(not(own::equals)))
                 .exceptionally(failure -> {
+                    if (!call.undo() && !call.takeOver()) {
+                        throw new StillframeException(
+                                ErrorCode.ERR,
+                                "no claim could be made in the collection, so another cluster may be the successor already: %s. Repeat the command once the collection can be written or, if you know that there is no other, add --take-over"
+                                        .formatted(Futures.messageOf(failure)));
+                    }
                     LOG.warn("The collection could not be told about the succession: {}", Futures.messageOf(failure));
                     return Optional.empty();
                 });
+    }
+
+    /** A share that is not mounted looks empty, and would take a claim that no rival sees. */
+    private static void requireRestored(Archive archive, Location collection, String formerCluster) {
+        String expected = collection.id();
+        boolean isThere = expected == null
+                ? archive.contents().newestAsOf(formerCluster) > 0
+                : expected.equals(archive.ownership().collectionId());
+        if (!isThere) {
+            throw ArchiveException.refused("the collection that was restored is not at " + collection.uri() + " now");
+        }
+    }
+
+    private @Nullable Location collectionOf(Row row) {
+        Job restore = store.find(row.job());
+        return row.collection() != null || restore == null ? row.collection() : collectionOf(restore);
+    }
+
+    private static Location collectionOf(Job restore) {
+        return RestoreProcedure.expectedAt(restore).withKeyFile(null);
     }
 
     private Origin originOf(Row row) {

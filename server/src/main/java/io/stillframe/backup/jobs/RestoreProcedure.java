@@ -229,7 +229,7 @@ final class RestoreProcedure implements Procedure {
                         : afterLastWrite(job.with(outcome), Phase.FINISHING));
     }
 
-    private static Location expectedAt(Job job) {
+    static Location expectedAt(Job job) {
         String id = job.restore().source().collectionId();
         return id == null ? job.order().collection() : job.order().collection().withId(id);
     }
