@@ -9,7 +9,7 @@ repairs. Each is now a `ClosedPeriod` with a cause, and `breaks` tests a span an
 | Load | Refused | It started inside, and the job is complete |
 | Undone load | Refused | Never. Feeds and `history` give only the old values that were put back |
 | A load that a repair took from backups | Refused | It is inside, or has yet to pass it |
-| Loss | Answered | It is inside, or was started after the loss began from a time before it ended |
+| Loss | [Refused](bugs/reads-and-watches-cross-a-repair.md) | It is inside, or was started after the loss began from a time before it ended |
 
 Jobs choose their times on the metadata leader, which has no fences. `ReadTimes.historyStart` gives them the birth, from the job's
 row and the time of founding. So there are still two records, one in the ranges and one on the leader.

@@ -87,7 +87,8 @@ class Rounds:
         return [(int(period["from"]), int(period["to"])) for period in listing["restorable"]]
 
     def _saved(self, moment: int) -> State:
-        rows = self._cli.offline("scan", "--from", self._losses.collection, "--as-of", moment)["rows"]
+        rows = self._cli.offline("scan", "--from", self._losses.collection, "--as-of", moment,
+                                 "--accept-incomplete")["rows"]
         return {decoded(row["key"]): (decoded(row["value"]), int(row["ts"])) for row in rows}
 
     def _scan(self, stem: str, at: int | None) -> State:

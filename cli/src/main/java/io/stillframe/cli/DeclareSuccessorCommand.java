@@ -13,7 +13,10 @@ final class DeclareSuccessorCommand extends ClusterAction {
     @Option(names = "--undo", description = "Take that back. Clients that have moved stay until they are restarted.")
     boolean undo;
 
-    @Option(names = "--take-over", description = "Do it although another cluster has been declared, which is gone, or although the collection cannot be written.")
+    @Option(
+            names = "--take-over",
+            description =
+                    "Do it although another cluster has been declared, which is gone, or although the collection cannot be written.")
     boolean takeOver;
 
     @Override

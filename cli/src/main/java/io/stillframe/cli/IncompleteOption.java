@@ -6,6 +6,7 @@ import picocli.CommandLine.Option;
 final class IncompleteOption {
     @Option(
             names = "--accept-incomplete",
-            description = "Use backups that version 0.4.0 may have written, although they may lack keys or changes.")
+            description =
+                    "Use a moment that may lack keys or changes: one inside the window of a range repair, or in a backup by version 0.4.0.")
     boolean accepted;
 }

@@ -294,6 +294,7 @@ public final class Archive implements AutoCloseable {
         IncompleteBackups incomplete = new IncompleteBackups(timeline);
         if (!acceptsIncomplete) {
             incomplete.requireNoneIn(chain);
+            LostMoments.requireNoneAt(chain, keys);
         }
         if (timeline.isUnproven(chain.route()) && !liveKeys(chain, Span.ALL).hasNext()) {
             throw ProvenPast.refusalOfEmpty(chain.route());

@@ -254,7 +254,9 @@ class DisasterTest extends ClusterFixture {
         for (int i = 0; i <= 500; i++) {
             second.completed(second.call(new JobCalls.StartFingerprint(second.newRequestId(), NEWEST)));
         }
-        second.until(JobCalls.ListJobs::new, list -> list.jobs().stream().noneMatch(job -> job.kind().loadsKeys()));
+        second.until(
+                JobCalls.ListJobs::new,
+                list -> list.jobs().stream().noneMatch(job -> job.kind().loadsKeys()));
 
         assertThatThrownBy(() -> declareSuccessor(second)).hasMessageContaining(declared);
     }

@@ -521,8 +521,12 @@ class RepairTest extends RepairFixture {
         repairWithout(() -> cluster.set("history.retention", "24h"));
 
         pass(90);
-        assertThat(cluster.await(() -> cluster.client.getAsOf(key(0), before)).value())
-                .hasSize(100);
+        long now = cluster.await(cluster.client::now);
+        Response history = cluster.await(() -> cluster.client.send(Request.Scan.versionsOf(key(0), 0, now, 10)));
+        assertThat(((Response.Rows) history).versions())
+                .extracting(version -> version.value().length)
+                .containsExactly(100, 33);
+        assertThat(cluster.status().gcThreshold()).isLessThan(before);
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("history.retention"));
 
         cluster.set("history.retention", "1m");

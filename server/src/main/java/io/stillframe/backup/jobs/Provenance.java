@@ -1,13 +1,13 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.backup.work.Location;
-import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.Archive;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.function.Predicate.not;
 
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Renaming;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
@@ -53,7 +53,13 @@ final class Provenance {
      * @param successor whether an operator has since said that clients may follow. Only they know a drill from a recovery
      * @param collection the one that was restored. Releases before 0.8.0 left that to the job's row
      */
-    record Row(String restoredFrom, long asOf, long job, boolean liftedGate, boolean successor, @Nullable Location collection) {
+    record Row(
+            String restoredFrom,
+            long asOf,
+            long job,
+            boolean liftedGate,
+            boolean successor,
+            @Nullable Location collection) {
         Row declared(boolean isSuccessor, @Nullable Location claimedIn) {
             return new Row(restoredFrom, asOf, job, liftedGate, isSuccessor, claimedIn);
         }
@@ -176,7 +182,8 @@ final class Provenance {
         }
         String source = restore.succeeds() && restore.order().restoresAllKeys() ? restore.sourceCluster() : null;
         if (source != null) {
-            changes.put(table, KEY, new Row(source, restore.asOf(), restore.id(), isGated(), false, collectionOf(restore)));
+            changes.put(
+                    table, KEY, new Row(source, restore.asOf(), restore.id(), isGated(), false, collectionOf(restore)));
         }
     }
 

@@ -4,12 +4,14 @@ import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.replica.Footprint;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
+import io.stillframe.range.state.Fences;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -105,7 +107,8 @@ final class Watches {
                 reply.accept(found);
                 return;
             }
-            Resolved resolved = resolve(proposal, values.versions(), store.gcThreshold());
+            Fences fences = baseline.replica().view().shape().fences();
+            Resolved resolved = resolve(proposal, values.versions(), fences);
             // One that is bound to fail is logged all the same, since an earlier attempt may have been applied.
             Footprint footprint = resolved.changed() ? Footprint.NONE : proposal.footprint();
             if (resolved.changed() || resolved.absent().isEmpty()) {
@@ -173,7 +176,8 @@ final class Watches {
         }
     }
 
-    private static Resolved resolve(Proposal proposal, List<Version> versions, long gcThreshold) {
+    private Resolved resolve(Proposal proposal, List<Version> versions, Fences fences) {
+        long gcThreshold = store.gcThreshold();
         Write write = proposal.write();
         Iterator<Version> watched = versions.iterator();
         List<Condition> conditions = new ArrayList<>();
@@ -181,7 +185,11 @@ final class Watches {
         boolean changed = false;
         for (Condition condition : write.conditions()) {
             if (condition instanceof Condition.UnchangedSince(Key key, long since)) {
-                long required = requiredVersion(watched.next().seenAt(since), since, gcThreshold);
+                Version latest = watched.next().seenAt(since);
+                // A version's own timestamp names that version, whatever has become of the history around it.
+                boolean inDoubt =
+                        latest.timestamp() != since && fences.loseTrackAfter(new Span(key, key.next()), since);
+                long required = inDoubt ? NO_SUCH_VERSION : requiredVersion(latest, since, gcThreshold);
                 condition = new Condition.HasVersion(key, required);
                 changed |= required == NO_SUCH_VERSION;
                 if (required == 0) {

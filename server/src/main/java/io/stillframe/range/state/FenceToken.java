@@ -9,7 +9,7 @@ public final class FenceToken {
     /** Of the fence that a cluster is born with if it is to be restored. It shuts out only clients. */
     public static final long GATE = Long.MAX_VALUE;
 
-    /** Of the periods whose versions a repair may have lost. They shut out nobody, but tell change feeds. */
+    /** Of the periods whose versions a repair may have lost. They shut out only clients' reads of those times. */
     static final long LOSS = GATE - 1;
 
     /**

@@ -22,6 +22,10 @@ public final class Fences {
     public static final Response.Failure REFUSAL = new Response.Failure(
             ErrorCode.RESTORING, "these keys are being restored, or were at that timestamp; see `stillframe job list`");
 
+    private static final Response.Failure LOST = new Response.Failure(
+            ErrorCode.TOOOLD,
+            "that timestamp cannot be read: `range repair` may have lost writes of these keys then. Start again at a later one");
+
     private static final long STANDING = Long.MAX_VALUE;
 
     /** The start of a fence that waits for transactions to end. It hides no past yet, since their results are read from there. */
@@ -41,6 +45,16 @@ public final class Fences {
                 return Cause.LOSS;
             }
             return FenceToken.undoes(job) ? Cause.UNDONE_LOAD : Cause.LOAD;
+        }
+
+        /** A loss from time 0 is only of old history, which the gate's token hides as far as it is gone. */
+        boolean hasLost(long asOf) {
+            return job == FenceToken.LOSS && 0 < since && since <= asOf && asOf < until;
+        }
+
+        /** Whether the values may have changed after that time, with no version left to show it. */
+        boolean losesTrackAfter(long time) {
+            return since < until && time < until && (job == FenceToken.LOSS || cause() == Cause.BIRTH);
         }
 
         boolean hides(long asOf, long reader) {
@@ -80,13 +94,36 @@ public final class Fences {
                                 fence.hides(asOf, reader) && fence.span().overlaps(span));
     }
 
-    /** The answer to a read that they hide. */
-    public Response.Failure refusalOf(Span span, long asOf) {
-        boolean forGood = fences.stream()
-                .anyMatch(fence -> !fence.stands()
-                        && fence.hides(asOf, Request.NO_JOB)
-                        && fence.span().overlaps(span));
-        return forGood ? Response.Failure.NO_STATE_THEN : REFUSAL;
+    /** The answer to a client's read of the key, if it may not have one. */
+    public Response.@Nullable Failure refusalOf(Key key, long asOf) {
+        return isEmpty() ? null : refusalOf(new Span(key, key.next()), asOf, Request.NO_JOB);
+    }
+
+    /** A client may have read the lost writes of a repair's window, so what is left of that time would be a second state. */
+    public Response.@Nullable Failure refusalOf(Span span, long asOf, long reader) {
+        Response.Failure refusal = null;
+        for (Fence fence : fences) {
+            if (!fence.span().overlaps(span)) {
+                continue;
+            }
+            if (fence.hides(asOf, reader)) {
+                if (!fence.stands()) {
+                    return Response.Failure.NO_STATE_THEN;
+                }
+                refusal = REFUSAL;
+            } else if (refusal == null && reader == Request.NO_JOB && fence.hasLost(asOf)) {
+                refusal = LOST;
+            }
+        }
+        return refusal;
+    }
+
+    /** Whether the absence of later versions fails to show that the keys are unchanged since the time. */
+    public boolean loseTrackAfter(Span span, long time) {
+        return !isEmpty()
+                && fences.stream()
+                        .anyMatch(fence ->
+                                fence.losesTrackAfter(time) && fence.span().overlaps(span));
     }
 
     /** When the job's fence was raised over the span. Whatever is stamped later there, the job has loaded. */

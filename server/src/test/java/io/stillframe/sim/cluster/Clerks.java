@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -117,6 +118,17 @@ final class Clerks {
                     posting.acknowledgedAt = failure == null ? answer.timestamp() : 0;
                     posting.refused = failure != null && Futures.codeOf(failure) != ErrorCode.UNKNOWN;
                 });
+    }
+
+    /** The keys that lack a write which was acknowledged, with its timestamp. */
+    List<Version> missingFrom(List<Version> state) {
+        Set<Key> present = state.stream().map(Version::key).collect(Collectors.toSet());
+        return postings.stream()
+                .filter(posting -> posting.acknowledgedAt > 0)
+                .flatMap(posting -> posting.keys.stream()
+                        .filter(key -> !present.contains(key))
+                        .map(key -> new Version(key, posting.acknowledgedAt, key.bytes())))
+                .toList();
     }
 
     /** Whatever is missing, or is there only in part, the report must own up to. A window without an end covers nothing above both its opening and {@code lostReached}. */

@@ -1,6 +1,7 @@
 package io.stillframe.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.BackupSummary;
@@ -117,17 +118,34 @@ public final class RepairScenario {
         clerks.stop();
         terminal.call(new Admin.SplitRanges(List.of(Key.of("{z}"))));
         long end = terminal.await("the time", AsyncClient::now);
-        List<Version> state = stateAt(Request.LATEST);
+        List<Version> state = stateAt(Span.ALL, Request.LATEST);
         clerks.judge(state, report, unwitnessedTime);
+        clerks.missingFrom(state).reversed().stream()
+                .filter(write -> report.spans().stream()
+                        .anyMatch(span -> span.span().contains(write.key())
+                                && span.exactThrough() < write.timestamp()
+                                && write.timestamp() < span.openedAt()))
+                .limit(10)
+                .forEach(this::requireNoSecondState);
         if (report.spans().stream().anyMatch(span -> span.openedAt() < unwitnessedTime)) {
             simulator.count("repairs behind the lost nodes' time");
         }
         report.spans().forEach(span -> simulator.count("spans repaired from: " + span.source()));
         report.transactions().forEach(_ -> simulator.count("transactions named"));
         if (!terminal.call(new ScheduleCalls.ListSchedules()).schedules().isEmpty()) {
-            judgeBackups(end, state, withoutBackup);
+            judgeBackups(end, state, report, withoutBackup);
         }
         new ReplicaCheck(world, terminal, hosts).requireNoMismatchFound();
+    }
+
+    /** Its client knows that the key had a value at that timestamp. */
+    private void requireNoSecondState(Version lostWrite) {
+        simulator.count("reads as of a lost write");
+        String outcome = terminal.await(
+                "a read",
+                client -> client.getAsOf(lostWrite.key(), lostWrite.timestamp())
+                        .handle((found, failure) -> failure == null ? "answered" : "" + Futures.codeOf(failure)));
+        assertThat(outcome).as("a read as of the lost write %s", lostWrite).isNotEqualTo("answered");
     }
 
     private void form() {
@@ -402,7 +420,7 @@ public final class RepairScenario {
         Clerks.GROUPS.forEach(group -> terminal.await("a read of " + group, client -> client.get(Key.of(group))));
     }
 
-    private void judgeBackups(long end, List<Version> state, boolean withoutBackup) {
+    private void judgeBackups(long end, List<Version> state, RepairReport report, boolean withoutBackup) {
         long deadline = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
         // A backup of the lost nodes can be as of a later time than the end.
         while (archive.list().getLast().asOf() < Math.max(end, unwitnessedTime)) {
@@ -431,8 +449,43 @@ public final class RepairScenario {
             for (int i = 0; i < 5; i++) {
                 long moment =
                         simulator.random().nextLong(archive.list().getFirst().asOf(), end);
-                assertThat(savedAt(moment)).as("the backups at %d", moment).isEqualTo(stateAt(moment));
+                judgeMoment(moment - moment % 1000 + 1000, report);
             }
+        }
+    }
+
+    /** Each span is either read as the backups have it, or refused because the moment is in one of its windows. */
+    private void judgeMoment(long moment, RepairReport report) {
+        List<Version> saved = savedAt(moment);
+        for (String group : Clerks.GROUPS) {
+            Span keys = Span.ofPrefix(Key.of(group));
+            boolean inWindow = report.spans().stream()
+                    .anyMatch(span ->
+                            span.span().overlaps(keys) && span.exactThrough() < moment && moment < span.openedAt());
+            List<Version> rows = unlessRefused(keys, moment);
+            if (rows == null) {
+                assertThat(inWindow)
+                        .as("whether %d, which %s refuses, is in a window", moment, group)
+                        .isTrue();
+                assertThatThrownBy(() -> archive.state(moment, null, false)).hasMessageContaining("range repair");
+                simulator.count("reads refused in a window");
+            } else {
+                assertThat(saved)
+                        .filteredOn(version -> keys.contains(version.key()))
+                        .as("the backups at %d", moment)
+                        .isEqualTo(rows);
+            }
+        }
+    }
+
+    private @Nullable List<Version> unlessRefused(Span keys, long moment) {
+        try {
+            return stateAt(keys, moment);
+        } catch (RuntimeException | AssertionError failure) {
+            if (String.valueOf(failure.getMessage()).contains("range repair")) {
+                return null;
+            }
+            throw failure;
         }
     }
 
@@ -443,10 +496,10 @@ public final class RepairScenario {
     }
 
     /** Nothing is being written, so each page may have a time of its own. */
-    private List<Version> stateAt(long moment) {
+    private List<Version> stateAt(Span keys, long moment) {
         List<Version> rows = new ArrayList<>();
-        for (Key next = Key.EMPTY; next != null; ) {
-            Span rest = Span.ALL.withStart(next);
+        for (Key next = keys.start(); next != null; ) {
+            Span rest = keys.withStart(next);
             ScanPage page = terminal.await("a scan", client -> client.scan(rest, moment, 1000));
             rows.addAll(page.rows());
             next = page.resume();

@@ -1,0 +1,20 @@
+# `EXEC` committed, and a scan went on, across a repair
+
+**Found by** a review of what the manual left to caveats, on real processes.
+
+**How it showed.** A client watched a balance and read 150. A repair took it back to 100, and the guarded debit of 120 left -20. A scan whose
+first page came before the repair added up to 260 of 200.
+
+**Cause.** A range knew its windows of loss, but told only feeds. `UnchangedSince` passed any version that was older than its time, and a lost write leaves no newer one.
+
+**Fix.** A client's read as of a time inside a window gets `TOOOLD`. `UnchangedSince` and the scan check of `run` are false if a window, or a restore from another
+cluster, ended after their time. A later backup gives a moment inside a window only with `--accept-incomplete`.
+
+The first design failed only conditions whose time lay inside a window. That is too little: a time before the window is no better, since the client may have read a lost write
+afterwards. But a program may pass a version's own timestamp, which can stay older than the repair for ever. So a condition that names the present version exactly still holds.
+
+**In a mixed cluster** a leaseholder of 0.7.1 answers as before. Nothing new is stored.
+
+**Test.** `ReadsInRepairTest`.
+
+**Cost.** What a repair kept of a window can no longer be read as a state. Manifests list windows without spans, so the refusal of a restore covers healthy keys too.
