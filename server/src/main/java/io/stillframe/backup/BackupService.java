@@ -115,7 +115,7 @@ public final class BackupService implements AutoCloseable {
                 environment::newRandom);
         tasks = new TaskHost(
                 cluster, transfers, governor, environment.memory().budget(Share.RESTORES), environment.newRandom());
-        work = new WorkHost(cluster, this::newWorker);
+        work = new WorkHost(cluster, (kind, assignment) -> newWorker(kind, assignment, ranges));
         SecondReadings.serve(cluster, ranges, admission);
         ChangeSurvey.serve(cluster, ranges);
         RepairDesk.serve(cluster, ranges, transfers);
@@ -217,7 +217,7 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(ScheduleCalls.ListSchedules.class, Role.ADMIN);
     }
 
-    private Worker newWorker(Work kind, Assignment assignment) {
+    private Worker newWorker(Work kind, Assignment assignment, Ranges ranges) {
         return switch (kind) {
             case Work.Export export -> exporter.start(export, assignment);
             case Work.Hash hash -> exporter.start(hash, assignment);
@@ -225,6 +225,7 @@ public final class BackupService implements AutoCloseable {
             case Work.Update update -> loader.start(update, assignment);
             case Work.Replace replace -> loader.start(replace, assignment);
             case Work.Revert revert -> loader.start(revert, assignment);
+            case Work.Expire expire -> loader.start(expire, assignment, ranges::now);
             case Work.Erase erase -> loader.start(erase, assignment);
         };
     }

@@ -10,7 +10,7 @@ import io.stillframe.protocol.StillframeException;
 public enum Feature {
     REMNANTS(Release.V0_8_0, "keeping the keys of a stale replica that a copy does not replace"),
 
-    RUNNING_TIME(Release.V0_8_0, "leaving outages and jumps of the clocks out of the age of history and backups"),
+    EXPIRY_ROUNDS(Release.V0_8_0, "deleting the expired keys of a standby whose time is behind its source's"),
 
     HEARD_STAMPS(Release.V0_8_0, "stamping writes above the time that a majority has told"),
 

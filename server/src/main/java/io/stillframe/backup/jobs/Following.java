@@ -37,6 +37,8 @@ public record Following(
         COMPARISON,
         /** Undoes a round that cannot be finished, from this cluster's own history. */
         REVERSAL,
+        /** Deletes the keys that had expired by its time, which this cluster's time has yet to reach. The keys stay exact. */
+        EXPIRY,
         /** The last try failed, so the round must be planned again, to its time or a later one. */
         UNPLANNED
     }
@@ -73,7 +75,7 @@ public record Following(
     }
 
     Following stoppedBy(String reason, boolean forKey) {
-        Round unplanned = round == null ? null : new Round(Way.UNPLANNED, List.of(), round.furthest(), false);
+        Round unplanned = round == null || round.way() == Way.EXPIRY ? null : new Round(Way.UNPLANNED, List.of(), round.furthest(), false);
         boolean roundFailed = round != null && round.way() != Way.UNPLANNED;
         return new Following(rounds, unplanned, promotion, reason, forKey, roundFailed ? failures + 1 : failures);
     }

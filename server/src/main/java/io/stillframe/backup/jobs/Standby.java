@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.environment.Feature;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -48,6 +49,8 @@ final class Standby {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration SLOW_ROUND = Duration.ofSeconds(30);
+
+    private static final Duration LAG_WORTH_WAITING = Duration.ofSeconds(3);
 
     private final Term term;
     private final ReadTimes times;
@@ -125,6 +128,14 @@ final class Standby {
         if (job.paused() || following.problem() != null) {
             return Optional.of(standby + (job.paused() ? "it is paused" : following.problem()));
         }
+        if (job.asOf() - term.time() > LAG_WORTH_WAITING.toNanos()) {
+            return Optional.of(
+                    "the standby, job %d, has a source whose time is %d s or more ahead of this cluster's. After a promotion its keys would live longer by as much, so set the clocks that are wrong%s"
+                            .formatted(
+                                    job.id(),
+                                    TimeUnit.NANOSECONDS.toSeconds(job.asOf() - term.time()),
+                                    term.cluster().has(Feature.EXPIRY_ROUNDS) ? "" : ". Until `stillframe upgrade finalize`, a promotion also waits that long"));
+        }
         long roundNanos =
                 following.round() == null ? 0 : term.time() - job.restore().baselineAt();
         return roundNanos > SLOW_ROUND.toNanos()
@@ -135,9 +146,9 @@ final class Standby {
 
     private CompletableFuture<Job> openAtOnce(Job job, PhaseRun run, @Nullable Round round) {
         if (round == null) {
-            return completedFuture(job.with(run.success()));
+            return open(job, run);
         }
-        if (round.way() == Way.REVERSAL) {
+        if (round.way() == Way.REVERSAL || round.way() == Way.EXPIRY) {
             return apply(job, run, round);
         }
         Round reversal = new Round(Way.REVERSAL, List.of(), job.asOf(), true);
@@ -155,14 +166,36 @@ final class Standby {
             case COMPARISON ->
                 new Work.Replace(fence.token(), location, round.chain(), round.asOf(), Request.LATEST, false);
             case REVERSAL -> new Work.Revert(fence.token(), plan.baselineAt());
+            case EXPIRY -> new Work.Expire(fence.token(), round.asOf());
             case UNPLANNED -> throw Invariants.broken("only a planned round is applied");
         };
         return fences.walk(span -> fence.raiseAbove(span, plan.baselineAt()))
                 .thenCompose(_ -> fences.dispatch(work))
-                .thenApply(_ -> {
+                .thenCompose(_ -> {
                     Job reached = job.with(plan.caughtUpTo(round.asOf()));
-                    return round.last() ? reached.with(run.success()) : reached;
+                    if (round.way() == Way.EXPIRY) {
+                        return completedFuture(reached.with(run.success()));
+                    }
+                    return round.last() ? open(reached, run) : completedFuture(reached);
                 });
+    }
+
+    /**
+     * An expiry makes no version, so the span still has keys that had expired at the source. They are gone once this cluster's
+     * time has passed the source's. If that is far off, a last round deletes them.
+     */
+    private CompletableFuture<Job> open(Job exact, PhaseRun run) {
+        long behindNanos = exact.asOf() - term.time();
+        if (behindNanos < 0) {
+            return completedFuture(exact.with(run.success()));
+        }
+        if (behindNanos > LAG_WORTH_WAITING.toNanos() && term.cluster().has(Feature.EXPIRY_ROUNDS)) {
+            Job next = exact.with(exact.following().beginning(new Round(Way.EXPIRY, List.of(), exact.asOf(), true)));
+            return term.nowIn(exact.order().span()).thenApply(now -> next.with(next.restore().withBaselineAt(now)));
+        }
+        run.waitFor("cluster time to reach " + Timestamps.toInstant(exact.asOf()));
+        return Futures.delay(term.cluster().loop(), Duration.ofNanos(Math.min(behindNanos + 1, POLL_TIMEOUT.toNanos())))
+                .thenCompose(_ -> run.isStopped() ? completedFuture(exact) : open(exact, run));
     }
 
     private CompletableFuture<Job> awaitRound(Job job, PhaseRun run) {
@@ -195,7 +228,7 @@ final class Standby {
                 Futures.attempt(() -> begin(job, run, found.get())).whenComplete(Futures.into(next));
             } else if (promoted || following.problem() != null) {
                 Job caughtUp = job.with(following.caughtUp());
-                next.complete(promoted ? caughtUp.with(run.success()) : caughtUp);
+                (promoted ? open(caughtUp, run) : completedFuture(caughtUp)).whenComplete(Futures.into(next));
             } else {
                 loop.schedule(POLL_PAUSE, () -> poll(job, run, next));
             }

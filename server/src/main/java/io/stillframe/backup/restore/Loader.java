@@ -1,5 +1,6 @@
 package io.stillframe.backup.restore;
 
+import java.util.function.LongSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -174,6 +175,17 @@ public final class Loader {
             return undoing(assignment, span -> new LogFeed(fence, StoredRows.undoing(fence, span, revert.asOf())));
         }
         return undoing(assignment, span -> toward(StoredRows.at(fence, span, revert.asOf()), fence, span));
+    }
+
+    /** It reads no further once the clock has passed the time, since the keys have then expired by themselves. */
+    public Worker start(Work.Expire expire, Assignment assignment, LongSupplier clock) {
+        Fence fence = new Fence(sender, expire.fence());
+        return undoing(assignment, span -> {
+            RestoreRows stored = StoredRows.at(fence, span, Request.LATEST);
+            return new LogFeed(fence, bytes -> clock.getAsLong() > expire.by()
+                    ? RestoreRows.NONE.next(bytes)
+                    : stored.next(bytes).thenApply(chunk -> chunk.deletesOfExpired(expire.by())));
+        });
     }
 
     public Worker start(Work.Erase erase, Assignment assignment) {

@@ -31,5 +31,14 @@ interface RestoreRows {
         static Chunk of(List<Version> rows, @Nullable Key resume) {
             return new Chunk(rows, Totals.of(rows, 0), resume);
         }
+
+        Chunk deletesOfExpired(long by) {
+            return of(
+                    rows.stream()
+                            .filter(row -> Version.hasExpired(row.expires(), by))
+                            .map(row -> Version.absent(row.key()))
+                            .toList(),
+                    resume);
+        }
     }
 }

@@ -47,6 +47,9 @@ public sealed interface Work {
     /** Makes the keys behind a fence what they were in this cluster at a timestamp. */
     record Revert(long fence, long asOf) implements Work {}
 
+    /** Deletes the keys behind a fence that have expired by a time which cluster time has yet to reach. */
+    record Expire(long fence, long by) implements Work {}
+
     /** Deletes every live key behind a fence. */
     record Erase(long fence) implements Work {}
 }
