@@ -41,7 +41,7 @@ public final class Merges {
     public static final Duration RENEW_EVERY = Duration.ofMinutes(10);
 
     /** A merge that nobody has worked on for so long is deleted. */
-    private static final long HOLD_NANOS = Duration.ofDays(1).toNanos();
+    private static final long HOLD_NANOS = Holds.LIFETIME.toNanos();
 
     private static final String PLAN_SUFFIX = ".plan";
 

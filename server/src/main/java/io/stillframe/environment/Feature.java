@@ -8,11 +8,7 @@ import io.stillframe.protocol.StillframeException;
  * its release is finalized, so that any node can go back until then.
  */
 public enum Feature {
-    REMNANTS(Release.V0_8_0, "keeping the keys of a stale replica that a copy does not replace"),
-
     EXPIRY_ROUNDS(Release.V0_8_0, "deleting the expired keys of a standby whose time is behind its source's"),
-
-    HEARD_STAMPS(Release.V0_8_0, "stamping writes above the time that a majority has told"),
 
     HISTORY_LEDGER(Release.V0_8_0, "the ledger of breaks in history"),
 

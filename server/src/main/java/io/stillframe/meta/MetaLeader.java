@@ -58,6 +58,9 @@ public interface MetaLeader {
     /** When cluster time may not have been the time of day, in order, back to the {@link #gcThreshold}. */
     List<UnsettledPeriod> unsettledPeriods();
 
+    /** Running time, as it is when cluster time on this node shows {@code now}. */
+    RunningTime runningTime(long now);
+
     /** The oldest timestamp that can still be protected. */
     long gcThreshold();
 

@@ -7,7 +7,7 @@ import java.time.Duration;
  * Keeps the GC threshold at or below a timestamp.
  *
  * @param owner names it, such as {@code job 7}; an owner has at most one
- * @param expiresAt the cluster time at which it is dropped, or {@link #NEVER}
+ * @param expiresAt the cluster time at which it is dropped, or {@link #NEVER}. A gap in {@link RunningTime} puts that off
  * @param retainedFrom if not 0, it is dropped one {@code history.retention} after this time, as that setting then is
  */
 public record Protection(
@@ -32,7 +32,13 @@ public record Protection(
         return retainedFrom != 0;
     }
 
-    public Protection under(Duration retention) {
-        return followsRetention() ? forOneRetention(owner, timestamp, retainedFrom, retention) : this;
+    public Protection under(Duration retention, RunningTime time) {
+        return followsRetention()
+                ? new Protection(owner, timestamp, time.after(retainedFrom, retention), retainedFrom)
+                : this;
+    }
+
+    public Protection prolongedBy(long nanos) {
+        return new Protection(owner, timestamp, expiresAt + nanos, retainedFrom);
     }
 }

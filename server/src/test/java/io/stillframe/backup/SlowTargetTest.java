@@ -1,12 +1,12 @@
 package io.stillframe.backup;
 
-import io.stillframe.protocol.Key;
 import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +66,13 @@ class SlowTargetTest extends ClusterFixture {
         if (kind.equals("replace")) {
             target.completed(target.startRestore(full.asOf(), ""));
             assertThat(target.contents()).hasSize(4);
-            target.completed(target.call(new JobCalls.ReplaceKeys(new JobCalls.StartRestore(target.newRequestId(), TestCluster.URI, null, JobCalls.NEWEST, Key.of("key/"), cluster.status().clusterId()))));
+            target.completed(target.call(new JobCalls.ReplaceKeys(new JobCalls.StartRestore(
+                    target.newRequestId(),
+                    TestCluster.URI,
+                    null,
+                    JobCalls.NEWEST,
+                    Key.of("key/"),
+                    cluster.status().clusterId()))));
         } else {
             target.completed(target.startRestore(JobCalls.NEWEST, kind.equals("all") ? "" : "key/"));
         }

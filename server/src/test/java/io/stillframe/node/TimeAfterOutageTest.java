@@ -79,8 +79,7 @@ class TimeAfterOutageTest {
         long end = comeBackWithoutTime();
 
         long since = onceTheFourthIsBack(cluster.client().now(OF_KEY));
-        cluster.eventually(
-                "history to age", () -> cluster.withId(3).disk.store().gcThreshold() > end - 20 * SECOND);
+        assertThat(since).isGreaterThan(end);
         cluster.runFor(Duration.ofSeconds(2));
 
         Write watching = PAYMENT.withConditions(List.of(new Condition.UnchangedSince(KEY, since)));

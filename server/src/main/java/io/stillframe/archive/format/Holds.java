@@ -5,6 +5,7 @@ import static io.stillframe.runtime.Invariants.check;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,9 @@ import java.util.Optional;
 
 /** What readers, in any cluster, have asked a collection's owner to keep. A hold expires, since its reader may die. */
 public final class Holds {
+    /** The most that a reader asks for. Its outage may last this long, and one that is gone for good costs this much retention. */
+    public static final Duration LIFETIME = Duration.ofDays(1);
+
     private static final int FORMAT = 1;
     private static final String SUFFIX = ".hold";
 

@@ -75,7 +75,9 @@ public record Following(
     }
 
     Following stoppedBy(String reason, boolean forKey) {
-        Round unplanned = round == null || round.way() == Way.EXPIRY ? null : new Round(Way.UNPLANNED, List.of(), round.furthest(), false);
+        Round unplanned = round == null || round.way() == Way.EXPIRY
+                ? null
+                : new Round(Way.UNPLANNED, List.of(), round.furthest(), false);
         boolean roundFailed = round != null && round.way() != Way.UNPLANNED;
         return new Following(rounds, unplanned, promotion, reason, forKey, roundFailed ? failures + 1 : failures);
     }

@@ -46,10 +46,7 @@ record HistoryForFeeds(Term term, JobStore store, Protections protections) {
                 && !(plan.closure() instanceof Closure.BehindGate)
                 && job.order().mode() != RestoreMode.FOLLOW
                 && job.order().mode() != RestoreMode.DRY_RUN
-                && term.time() - job.startedAt()
-                        <= term.leader()
-                                .settings()
-                                .get(Setting.HISTORY_MAX_HOLD)
-                                .toNanos();
+                && !term.runningTime()
+                        .isOlder(job.startedAt(), term.leader().settings().get(Setting.HISTORY_MAX_HOLD));
     }
 }

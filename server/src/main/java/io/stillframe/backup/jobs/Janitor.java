@@ -50,7 +50,7 @@ final class Janitor {
     }
 
     private void clearUp(Job job) {
-        boolean expired = surplusRows-- > 0 || age(job) > KEEP_ROWS_FOR.toNanos();
+        boolean expired = surplusRows-- > 0 || term.runningTime().isOlder(endOf(job), KEEP_ROWS_FOR);
         if (store.deleteCheckpoints(job.id())) {
             return;
         }
@@ -62,9 +62,8 @@ final class Janitor {
         }
     }
 
-    private long age(Job job) {
-        return term.time()
-                - (job.outcome() == null ? job.startedAt() : job.outcome().at());
+    private static long endOf(Job job) {
+        return job.outcome() == null ? job.startedAt() : job.outcome().at();
     }
 
     /** Later backups of that history must still say that it holds part of a restore. */
@@ -88,7 +87,7 @@ final class Janitor {
             return;
         }
         // Ever more seldom, since the collection of a job that was mistyped never comes.
-        sweepAtNanos.put(job.id(), nowNanos + Math.max(SWEEP_RETRY.toNanos(), age(job) / 2));
+        sweepAtNanos.put(job.id(), nowNanos + Math.max(SWEEP_RETRY.toNanos(), (term.time() - endOf(job)) / 2));
         // Deleting all of a job's files takes no key, and its key file may be gone by now.
         Location location = job.succeeds()
                 ? job.order().collection()

@@ -49,7 +49,7 @@ public final class Protections {
     }
 
     private boolean isWithinRetention(long timestamp) {
-        return timestamp >= term.time() - nanos(Setting.HISTORY_RETENTION);
+        return !term.runningTime().isOlder(timestamp, setting(Setting.HISTORY_RETENTION));
     }
 
     /** The oldest timestamp that the job needs. */
@@ -109,7 +109,7 @@ public final class Protections {
         if (needed.isEmpty() || (job.kind() == JobKind.RESTORE && !job.phase().mayFail())) {
             return null;
         }
-        if (term.time() - job.startedAt() > nanos(Setting.HISTORY_MAX_HOLD)) {
+        if (hasRunLonger(job, setting(Setting.HISTORY_MAX_HOLD))) {
             return "it held back history for longer than history.max-hold ("
                     + term.leader().settings().text(Setting.HISTORY_MAX_HOLD) + ")" + remedyForDelay(job, waitingFor)
                     + nextStep(job);
@@ -165,14 +165,14 @@ public final class Protections {
      * still takes writes.
      */
     private boolean maySaveFirst(Job job) {
-        if (job.kind() != JobKind.INCREMENTAL || term.time() - job.startedAt() > TIME_TO_SAVE.toNanos()) {
+        if (job.kind() != JobKind.INCREMENTAL || hasRunLonger(job, TIME_TO_SAVE)) {
             return false;
         }
         List<NodeStatus> members = term.leader().nodes().stream()
                 .filter(node -> node.state().mayReturn())
                 .toList();
         if (job.order().schedule() != Order.BY_OPERATOR
-                && term.time() - job.startedAt() < LEAST_TIME_TO_SAVE.toNanos()
+                && !hasRunLonger(job, LEAST_TIME_TO_SAVE)
                 && members.stream().noneMatch(node -> node.live() && node.disk().full())) {
             return true;
         }
@@ -188,10 +188,14 @@ public final class Protections {
         return job.kind() == JobKind.INCREMENTAL
                 && job.order().schedule() != Order.BY_OPERATOR
                 && job.phase() == Phase.PREPARING
-                && term.time() - job.startedAt() < TIME_TO_FIND_START.toNanos();
+                && !hasRunLonger(job, TIME_TO_FIND_START);
     }
 
-    private long nanos(Setting<Duration> setting) {
-        return term.leader().settings().get(setting).toNanos();
+    private boolean hasRunLonger(Job job, Duration than) {
+        return term.runningTime().isOlder(job.startedAt(), than);
+    }
+
+    private Duration setting(Setting<Duration> setting) {
+        return term.leader().settings().get(setting);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
+import io.stillframe.archive.format.Holds;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -25,9 +26,6 @@ final class RestoreHolds {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreHolds.class);
     private static final Duration TICK = Duration.ofMillis(250);
     private static final Duration RENEWAL = Duration.ofMinutes(1);
-
-    /** A reader's outage may last this long. A reader that is gone for good costs this much extra retention. */
-    private static final Duration LIFETIME = Duration.ofDays(1);
 
     /** Of the hold in a job's first step. No row records that one, so a later coordinator may not know to release it. */
     private static final Duration FIRST_LIFETIME = Duration.ofMinutes(10);
@@ -87,7 +85,7 @@ final class RestoreHolds {
 
     private CompletableFuture<Void> holdBriefly(Choice choice) {
         Job job = choice.job();
-        long expiresAt = term.time() + FIRST_LIFETIME.toNanos();
+        long expiresAt = expiryAfter(choice.from(), FIRST_LIFETIME);
         CompletableFuture<Void> done =
                 ask(job, archive -> archive.hold(job.name(), choice.source(), choice.from(), expiresAt));
         attempts.put(job.id(), new Attempt(nowNanos(), false, done));
@@ -114,8 +112,13 @@ final class RestoreHolds {
     }
 
     private CompletableFuture<Void> renew(Job job, String source) {
-        long expiresAt = term.time() + LIFETIME.toNanos();
+        long expiresAt = expiryAfter(job.asOf(), Holds.LIFETIME);
         return ask(job, archive -> archive.hold(job.name(), source, heldFrom(job, archive), expiresAt));
+    }
+
+    /** The owner judges a hold by its own time, which its backups show to be later if this cluster's clocks are slow. */
+    private long expiryAfter(long ownersTime, Duration lifetime) {
+        return Math.max(term.time(), ownersTime) + lifetime.toNanos();
     }
 
     /**
@@ -147,7 +150,7 @@ final class RestoreHolds {
     private boolean isSettled(Job job, Attempt release) {
         return !release.done().isCompletedExceptionally()
                 || Trouble.of(release.done().exceptionNow()).fatal()
-                || term.time() - requireNonNull(job.outcome()).at() > LIFETIME.toNanos();
+                || term.time() - requireNonNull(job.outcome()).at() > Holds.LIFETIME.toNanos();
     }
 
     private List<String> warnings() {

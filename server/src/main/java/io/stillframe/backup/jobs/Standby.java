@@ -1,6 +1,5 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.environment.Feature;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -16,6 +15,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Timestamps;
@@ -134,7 +134,9 @@ final class Standby {
                             .formatted(
                                     job.id(),
                                     TimeUnit.NANOSECONDS.toSeconds(job.asOf() - term.time()),
-                                    term.cluster().has(Feature.EXPIRY_ROUNDS) ? "" : ". Until `stillframe upgrade finalize`, a promotion also waits that long"));
+                                    term.cluster().has(Feature.EXPIRY_ROUNDS)
+                                            ? ""
+                                            : ". Until `stillframe upgrade finalize`, a promotion also waits that long"));
         }
         long roundNanos =
                 following.round() == null ? 0 : term.time() - job.restore().baselineAt();
@@ -191,7 +193,8 @@ final class Standby {
         }
         if (behindNanos > LAG_WORTH_WAITING.toNanos() && term.cluster().has(Feature.EXPIRY_ROUNDS)) {
             Job next = exact.with(exact.following().beginning(new Round(Way.EXPIRY, List.of(), exact.asOf(), true)));
-            return term.nowIn(exact.order().span()).thenApply(now -> next.with(next.restore().withBaselineAt(now)));
+            return term.nowIn(exact.order().span())
+                    .thenApply(now -> next.with(next.restore().withBaselineAt(now)));
         }
         run.waitFor("cluster time to reach " + Timestamps.toInstant(exact.asOf()));
         return Futures.delay(term.cluster().loop(), Duration.ofNanos(Math.min(behindNanos + 1, POLL_TIMEOUT.toNanos())))

@@ -3,6 +3,7 @@ package io.stillframe.backup.jobs;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.RunningTime;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Now;
 import io.stillframe.protocol.NowIn;
@@ -22,7 +23,7 @@ import java.util.random.RandomGenerator;
  * What jobs and schedules work with during one term of the metadata leader.
  *
  * @param sender routes a request to its range's leader
- * @param clock cluster time on this node: good for ages and timetables, but not known to be after every write
+ * @param clock cluster time on this node: good for timetables, but not known to be after every write
  * @param clockIsSet until then the clock may lag by a whole outage, so that whatever it dated would soon look as old
  */
 public record Term(
@@ -36,6 +37,11 @@ public record Term(
 
     public long time() {
         return clock.getAsLong();
+    }
+
+    /** For every age that destroys something. */
+    public RunningTime runningTime() {
+        return leader.runningTime(time());
     }
 
     /** Refuses for now, unless the clock is set. */

@@ -1,6 +1,5 @@
 package io.stillframe.backup.restore;
 
-import java.util.function.LongSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -31,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The restores on one node. They share one byte rate, and never wait in the export queue. */
@@ -182,9 +182,11 @@ public final class Loader {
         Fence fence = new Fence(sender, expire.fence());
         return undoing(assignment, span -> {
             RestoreRows stored = StoredRows.at(fence, span, Request.LATEST);
-            return new LogFeed(fence, bytes -> clock.getAsLong() > expire.by()
-                    ? RestoreRows.NONE.next(bytes)
-                    : stored.next(bytes).thenApply(chunk -> chunk.deletesOfExpired(expire.by())));
+            return new LogFeed(
+                    fence,
+                    bytes -> clock.getAsLong() > expire.by()
+                            ? RestoreRows.NONE.next(bytes)
+                            : stored.next(bytes).thenApply(chunk -> chunk.deletesOfExpired(expire.by())));
         });
     }
 

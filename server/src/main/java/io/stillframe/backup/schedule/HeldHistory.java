@@ -6,6 +6,7 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Protection;
 import io.stillframe.meta.Setting;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -60,7 +61,7 @@ final class HeldHistory {
         long end = schedule.heldFrom();
         boolean due = hasLastChance(schedule)
                 && (protections.diskObjection(end) != null
-                        || expiryOf(schedule, end) - term.time() < maxHoldNanos() / LAST_PART_OF_HOLD);
+                        || expiryOf(schedule, end) - term.time() < maxHold().toNanos() / LAST_PART_OF_HOLD);
         if (due) {
             lastChances.put(schedule.id(), end);
         }
@@ -78,11 +79,11 @@ final class HeldHistory {
     }
 
     private long expiryOf(Schedule schedule, long end) {
-        return Math.max(schedule.heldSince(), end) + maxHoldNanos();
+        return term.runningTime().after(Math.max(schedule.heldSince(), end), maxHold());
     }
 
-    private long maxHoldNanos() {
-        return term.leader().settings().get(Setting.HISTORY_MAX_HOLD).toNanos();
+    private Duration maxHold() {
+        return term.leader().settings().get(Setting.HISTORY_MAX_HOLD);
     }
 
     private Changes hold(Schedule schedule, Changes changes) {

@@ -207,11 +207,7 @@ final class MergingSchedules {
             changes.protect(new Protection(
                     ScheduleStore.ownerForMerge(schedule.id()),
                     history,
-                    saved
-                            + term.leader()
-                                    .settings()
-                                    .get(Setting.HISTORY_MAX_HOLD)
-                                    .toNanos()));
+                    term.runningTime().after(saved, term.leader().settings().get(Setting.HISTORY_MAX_HOLD))));
         }
         try {
             coordinator.create(

@@ -8,6 +8,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.Retention;
+import io.stillframe.archive.format.Holds;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.continuous.OpeningIds;
@@ -19,6 +20,7 @@ import io.stillframe.backup.jobs.Phase;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Trouble;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -99,7 +101,8 @@ final class Pruning {
                 : Set.of();
         String clusterId = term.cluster().clusterId();
         long now = term.time();
-        long keepAsked = lastSucceededAt(schedule) - schedule.keepNanos();
+        long keepAsked = term.runningTime().before(lastSucceededAt(schedule), Duration.ofNanos(schedule.keepNanos()));
+        long nowForHolds = term.runningTime().forExpiriesWithin(Holds.LIFETIME);
         // The next rounds, like a slow incremental, must have something to follow.
         long roundsFrom = schedule.continuous() ? store.reachOf(schedule).folded() : now;
         ReadBacks reading =
@@ -115,10 +118,10 @@ final class Pruning {
                         prune(
                                 schedule,
                                 archive,
-                                new Retention(clusterId, keepFrom, beingRestored(jobs), now, beingProved),
+                                new Retention(clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved),
                                 evidence);
                     }
-                    archive.merges().sweep(now);
+                    archive.merges().sweep(nowForHolds);
                     if (!abandoned.isEmpty() || !savedLoads.isEmpty()) {
                         archive.deletions().unfinished().stream()
                                 .filter(id -> abandoned.contains(id)

@@ -90,7 +90,9 @@ final class ScheduleStore implements SavedSchedules {
     @Override
     public long keptFrom(long id) {
         Schedule schedule = find(id);
-        return schedule == null || schedule.keepNanos() == 0 ? 0 : term.time() - schedule.keepNanos();
+        return schedule == null || schedule.keepNanos() == 0
+                ? 0
+                : term.runningTime().ago(Duration.ofNanos(schedule.keepNanos()));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Protection;
+import io.stillframe.meta.RunningTime;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -14,7 +15,7 @@ final class History {
     static final String EXISTED_BY = "existed-by";
 
     /** The threshold moves in steps of this share of the retention, so that an idle cluster seldom writes. */
-    private static final int STEPS_PER_RETENTION = 200;
+    static final int STEPS_PER_RETENTION = 200;
 
     private History() {}
 
@@ -27,15 +28,15 @@ final class History {
         }
     }
 
-    static void advance(Rows rows, Duration retention, long now, BooleanSupplier shortOfSpace) {
+    static void advance(Rows rows, Duration retention, RunningTime time, BooleanSupplier shortOfSpace) {
         Rows.Batch changes = rows.changes();
-        long wanted = now - retention.toNanos();
+        long wanted = time.ago(retention);
         for (Protection stored : rows.protections()) {
-            Protection protection = stored.under(retention);
+            Protection protection = stored.under(retention, time);
             boolean dispensable =
                     (protection.followsRetention() || protection.owner().equals(Protection.OF_REPAIR))
-                            && protection.timestamp() < now - retention.toNanos();
-            if (protection.expiresAt() <= now || (dispensable && shortOfSpace.getAsBoolean())) {
+                            && time.isOlder(protection.timestamp(), retention);
+            if (protection.expiresAt() <= time.now() || (dispensable && shortOfSpace.getAsBoolean())) {
                 changes.release(protection.owner());
             } else {
                 wanted = Math.min(wanted, protection.timestamp());

@@ -7,6 +7,7 @@ import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Protection;
+import io.stillframe.meta.RunningTime;
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Handlers;
@@ -52,6 +53,7 @@ final class JobLeader implements MetaLeader {
     private final JobHost cluster;
     private final Leader control;
     private final Rows rows;
+    private final RunningClock runningClock;
     private final CompletableFuture<Void> ended;
     private final Handlers handlers = new Handlers();
     private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
@@ -67,6 +69,7 @@ final class JobLeader implements MetaLeader {
         this.cluster = cluster;
         this.control = control;
         rows = new Rows(lease, cluster.loop());
+        runningClock = new RunningClock(rows, control.settings().get(Setting.HISTORY_RETENTION));
         ended = Futures.on(cluster.loop(), lease.ended());
         durableGcThreshold = rows.gcThreshold();
         doubtsRetention = rows.protections().stream().map(Protection::owner).anyMatch(Protection.OF_REPAIR::equals);
@@ -175,6 +178,11 @@ final class JobLeader implements MetaLeader {
     }
 
     @Override
+    public RunningTime runningTime(long now) {
+        return runningClock.at(now);
+    }
+
+    @Override
     public long gcThreshold() {
         return rows.gcThreshold();
     }
@@ -256,7 +264,9 @@ final class JobLeader implements MetaLeader {
     }
 
     private void advanceHistory(long now) {
-        History.advance(rows, settings().get(Setting.HISTORY_RETENTION), now, this::isShortOfSpace);
+        Duration retention = settings().get(Setting.HISTORY_RETENTION);
+        runningClock.look(now, retention);
+        History.advance(rows, retention, runningTime(now), this::isShortOfSpace);
         long threshold = rows.gcThreshold();
         rows.settled().thenRun(() -> durableGcThreshold = Math.max(durableGcThreshold, threshold));
     }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,17 @@ final class Rows {
         return numbers.rows().getOrDefault(name, 0L);
     }
 
+    /** The counters whose names start so, by the rest of their names. */
+    SortedMap<String, Long> numbersUnder(String prefix) {
+        SortedMap<String, Long> found = new TreeMap<>();
+        numbers.rows().forEach((name, value) -> {
+            if (name.startsWith(prefix)) {
+                found.put(name.substring(prefix.length()), value);
+            }
+        });
+        return found;
+    }
+
     long gcThreshold() {
         return number(History.THRESHOLD);
     }
@@ -120,6 +132,10 @@ final class Rows {
 
         Batch set(String number, long value) {
             return put(numbers, number, value);
+        }
+
+        Batch unset(String number) {
+            return delete(numbers, number);
         }
 
         /** Writes a row that its owner keeps in memory in a form of its own; null deletes it. */
