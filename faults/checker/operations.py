@@ -189,7 +189,7 @@ def _get_version(operation, key, *options):
 
 def _scan(operation, start, end, *options):
     timestamp, resume, rows = operation.reply
-    operation.claims = tuple(Claim(key, value, int(written_at)) for key, value, written_at in rows)
+    operation.claims = tuple(Claim(key, value, int(written_at)) for key, value, written_at, *_ in rows)
     operation.span = (start, resume or end)
     operation.as_of = int(timestamp)
     _note_as_of(operation, options)

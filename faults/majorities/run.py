@@ -118,7 +118,7 @@ class Losses(contextlib.AbstractContextManager):
         start = f"{stem}/"
         while start:
             _, start, rows = ask(address, None, [["SF.SCAN", start, f"{stem}0", "LIMIT", "1000"]])[0]
-            state |= {key: (value, int(timestamp)) for key, value, timestamp in rows}
+            state |= {key: (value, int(timestamp)) for key, value, timestamp, *_ in rows}
         return state
 
     def _faults_of_chain(self) -> list[str]:

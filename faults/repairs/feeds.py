@@ -17,7 +17,7 @@ def scan(address: str, stem: str, at: int | None = None) -> tuple[int, State]:
     while start:
         command = ["SF.SCAN", start, f"{stem}0", *(["ASOF", time] if time else []), "LIMIT", "1000"]
         time, start, rows = ask(address, None, [command])[0]
-        state |= {key: (value, int(timestamp)) for key, value, timestamp in rows}
+        state |= {key: (value, int(timestamp)) for key, value, timestamp, *_ in rows}
     return int(time), state
 
 

@@ -6,12 +6,20 @@
 
 **Cause.** `SF.SCAN` gives no deadlines, and an expiry makes no event. The manual's steps left that out.
 
-**Open** for consumers that follow the steps of 0.7.0.
+**First attempt.** 0.7.1 mended only the manual, which told the consumer to ask `PEXPIRETIME` for each scanned key. A fourth item would break a program that
+unpacks three. But that left every consumer that had not read the new line with a wrong copy, and no error.
 
-**Mended** in the manual only. It now has the consumer ask `PEXPIRETIME` for each scanned key. If the key has changed since the scan, the feed brings
-that version, so the copy ends exact either way. The old steps can give an exact copy only if the scan's rows gain a fourth item, or an expiry makes an event.
-The interface states the opposite of each, and programs that rely on it would break: one that unpacks three items, or one that counts each event as a write.
-Nor can a feed begin by repeating the versions that have deadlines: it promises only those above its start, and would have to read every key. An option or
-a RESP3 attribute reaches only consumers that are changed, and those can ask already.
+**Fix.** Each reply that gives a version's timestamp also gives its deadline, if it has one, as the feed always did. That includes `SF.GET`, from which a cache
+of single keys starts. One method now makes all three replies.
 
-**Test.** `RedisMeaningTest.aCopyByScanAndFeedLearnsEveryDeadline`. Its check of the old steps is expected to fail.
+| Option | Why it lost |
+|---|---|
+| An event for each expiry | Programs count each event as a write, and no replica acts at a deadline |
+| A feed that begins by repeating the versions with deadlines | It would have to read every key |
+| An option, or a RESP3 attribute | It reaches only consumers that are changed |
+
+**The same kind elsewhere.** None. Java's scans and gets return `Version.expires()`, and the command line prints every version through `VersionJson`.
+
+**Test.** `RedisMeaningTest.aCopyByScanAndFeedLearnsEveryDeadline`. The simulator's Redis clients now take deadlines from the replies, where they looked them up in its ledger.
+
+**Cost.** A program that unpacks exactly three items fails, loudly, and only on keys that expire.

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
 import java.time.Duration;
 
 /** {@code SF.CHANGES start end (FROM ts | CURSOR c) [LIMIT n] [BLOCK ms]}. */
@@ -56,15 +55,6 @@ final class ChangesCommand {
                 Reply.bulk(page.cursor().getBytes(US_ASCII)),
                 Reply.timestamp(page.resolved()),
                 new Reply.Array(
-                        page.versions().stream().map(ChangesCommand::row).toList()));
-    }
-
-    private static Reply row(Version version) {
-        Reply key = Reply.bulk(version.key().bytes());
-        Reply value = Reply.bulk(version.value());
-        Reply timestamp = Reply.timestamp(version.timestamp());
-        return version.expires() == Version.NEVER
-                ? Reply.array(key, value, timestamp)
-                : Reply.array(key, value, timestamp, Reply.timestamp(version.expires()));
+                        page.versions().stream().map(VersionCommands::row).toList()));
     }
 }

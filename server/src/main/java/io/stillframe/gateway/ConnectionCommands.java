@@ -31,13 +31,6 @@ final class ConnectionCommands {
         return arguments.hasMore() ? Reply.bulk(arguments.bytes()) : new Reply.Status("PONG");
     }
 
-    static Reply select(Arguments arguments) {
-        if (arguments.integer() != 0) {
-            throw new Refusal("ERR DB index is out of range");
-        }
-        return Reply.OK;
-    }
-
     /** There are no passwords: a role comes from the client's certificate. So this answers as Redis does without one. */
     static Reply auth(Arguments arguments) {
         if (arguments.remaining() == 1) {

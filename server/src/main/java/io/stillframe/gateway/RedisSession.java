@@ -24,7 +24,7 @@ final class RedisSession {
      * checked for each queued command, and again beneath EXEC.
      */
     private static final Set<Command> DELIMITERS =
-            EnumSet.of(Command.MULTI, Command.EXEC, Command.DISCARD, Command.UNWATCH);
+            EnumSet.of(Command.MULTI, Command.EXEC, Command.DISCARD, Command.UNWATCH, Command.SELECT);
 
     private final GatewayState gateway;
     private final ConnectionCommands connection;
@@ -32,6 +32,9 @@ final class RedisSession {
     private final ConnectionMemory memory;
     private Transaction transaction = new Transaction();
     private boolean ended;
+
+    /** Some libraries only log a refused SELECT, and go on with keys that are meant for another database. */
+    private boolean wantsOtherDatabase;
 
     RedisSession(GatewayState gateway, Bearer bearer, String peerAddress) {
         this.gateway = gateway;
@@ -103,6 +106,7 @@ final class RedisSession {
         if (transaction.isOpen() || command == Command.WATCH) {
             transaction.giveUp();
         }
+        wantsOtherDatabase |= command == Command.SELECT;
         return new RedisOperation.Answer(refusal.reply());
     }
 
@@ -111,6 +115,10 @@ final class RedisSession {
             throw Refusal.arity(command.label());
         }
         requireRole(command);
+        if (wantsOtherDatabase && command.access != Command.Access.NONE) {
+            throw new Refusal("ERR this connection's SELECT was refused, since there is only database 0. Take the"
+                    + " database out of the client's settings and use a key prefix, or send SELECT 0");
+        }
         if (command == Command.WATCH) {
             hold(heldBytes);
         }
@@ -209,7 +217,7 @@ final class RedisSession {
             case UNWATCH -> unwatch();
             case PING -> new RedisOperation.Answer(ConnectionCommands.ping(arguments));
             case ECHO -> new RedisOperation.Answer(Reply.bulk(arguments.bytes()));
-            case SELECT -> new RedisOperation.Answer(ConnectionCommands.select(arguments));
+            case SELECT -> select(arguments);
             case AUTH -> new RedisOperation.Answer(ConnectionCommands.auth(arguments));
             case HELLO -> new RedisOperation.Answer(connection.hello(arguments));
             case CLIENT -> new RedisOperation.Answer(connection.client(arguments));
@@ -218,6 +226,15 @@ final class RedisSession {
             case CONFIG -> new RedisOperation.Answer(ServerCommands.config(arguments));
             case QUIT -> end(Reply.OK);
         };
+    }
+
+    /** After MULTI it lifts no refusal, since it may yet be discarded. */
+    private RedisOperation select(Arguments arguments) {
+        if (arguments.integer() != 0) {
+            throw new Refusal("ERR DB index is out of range");
+        }
+        wantsOtherDatabase &= transaction.isOpen();
+        return RedisOperation.Answer.OK;
     }
 
     private RedisOperation multi() {

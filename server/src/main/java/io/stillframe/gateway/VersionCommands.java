@@ -75,9 +75,7 @@ final class VersionCommands {
         long asOf = hasLastOption("ASOF", arguments) ? asOf(arguments) : Request.LATEST;
         return new RedisOperation.Read(List.of(key), asOf, versions -> {
             Version version = versions.getFirst();
-            return version.isLive()
-                    ? Reply.array(Reply.bulk(version.value()), Reply.timestamp(version.timestamp()))
-                    : Reply.NIL_ARRAY;
+            return version.isLive() ? new Reply.Array(itemsOf(version)) : Reply.NIL_ARRAY;
         });
     }
 
@@ -99,6 +97,24 @@ final class VersionCommands {
 
     static RedisOperation now() {
         return new RedisOperation.OnSpan(Span.ALL, backend -> backend.now().thenApply(Reply::timestamp));
+    }
+
+    /** A version as scans and feeds give it. */
+    static Reply row(Version version) {
+        List<Reply> items = itemsOf(version);
+        items.addFirst(Reply.bulk(version.key().bytes()));
+        return new Reply.Array(items);
+    }
+
+    /** An expiry makes no version, so whoever keeps a copy of one must have its deadline. */
+    private static List<Reply> itemsOf(Version version) {
+        List<Reply> items = new ArrayList<>(4);
+        items.add(Reply.bulk(version.value()));
+        items.add(Reply.timestamp(version.timestamp()));
+        if (version.hasDeadline()) {
+            items.add(Reply.timestamp(version.expires()));
+        }
+        return items;
     }
 
     private static RedisOperation scanPage(Span span, long asOf, int limit, Direction direction) {
@@ -154,10 +170,7 @@ final class VersionCommands {
 
     private static Reply pageReply(ScanPage page) {
         Key resume = page.resume();
-        List<Reply> rows = page.rows().stream()
-                .map(row -> Reply.array(
-                        Reply.bulk(row.key().bytes()), Reply.bulk(row.value()), Reply.timestamp(row.timestamp())))
-                .toList();
+        List<Reply> rows = page.rows().stream().map(VersionCommands::row).toList();
         return Reply.array(
                 Reply.timestamp(page.timestamp()),
                 resume == null ? Reply.NIL : Reply.bulk(resume.bytes()),

@@ -2,7 +2,6 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that should mean what they do in Redis, through a gateway on simulated nodes. */
 class RedisMeaningTest {
@@ -141,18 +141,31 @@ class RedisMeaningTest {
         List<String> scan = ask("SF.SCAN a z");
         ask("SET later v PX 200000");
         List<String> feed = ask("SF.CHANGES a z FROM " + scan.get(2) + " BLOCK 5000");
-        String before = ask("PEXPIRETIME before").getFirst().substring(1);
-        String later = ask("PEXPIRETIME later").getFirst().substring(1);
+        assertThat(scan).endsWith(deadlineOf("before"));
+        assertThat(feed).endsWith(deadlineOf("later")).doesNotContain("before");
+        assertThat(ask("SF.GET before")).startsWith("*3").endsWith(deadlineOf("before"));
+        ask("PERSIST before");
+        assertThat(ask("SF.GET before")).startsWith("*2");
+    }
 
-        assertThat(Long.parseLong(before))
-                .isEqualTo(
-                        cluster.result(cluster.client().get(Key.of("before"))).expires() / 1_000_000);
-        assertThat(feed).anyMatch(line -> line.startsWith(later)).doesNotContain("before");
-        KnownIssue.expectedToFail(
-                "without PEXPIRETIME",
-                () -> assertThat(scan)
-                        .as("what is known without PEXPIRETIME")
-                        .anyMatch(line -> line.startsWith(before)));
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "SELECT one", "SELECT"})
+    void aConnectionThatAskedForAnotherDatabaseTouchesNoKeyOfThisOne(String select) {
+        cluster.put("k", "mine");
+        assertThat(ask(select).getFirst()).startsWith("-ERR");
+
+        for (String command : List.of("SET k theirs", "GET k", "SCAN 0", "SF.TXN DEL k")) {
+            assertThat(ask(command).getFirst()).startsWith("-ERR").endsWith("SELECT 0");
+        }
+        List.of("MULTI", "SELECT 0", "DEL k").forEach(this::ask);
+        assertThat(ask("EXEC").getFirst()).startsWith("-EXECABORT");
+        assertThat(ask("PING")).containsExactly("+PONG");
+        ask("SELECT 0");
+        assertThat(ask("GET k")).endsWith("mine");
+    }
+
+    private String deadlineOf(String key) {
+        return Long.toString(cluster.result(cluster.client().get(Key.of(key))).expires());
     }
 
     private List<String> ask(String command) {

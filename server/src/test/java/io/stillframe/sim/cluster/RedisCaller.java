@@ -14,7 +14,6 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.history.History;
-import io.stillframe.sim.history.Ledger;
 import io.stillframe.sim.history.Start;
 import io.stillframe.sim.history.Watch;
 import io.stillframe.sim.history.WriteCall;
@@ -41,7 +40,6 @@ final class RedisCaller {
 
     private final Simulator simulator;
     private final History history;
-    private final Ledger ledger;
     private final Keyspace keys;
     private final String name;
     private final Map<Key, Long> knownVersions = new HashMap<>();
@@ -53,7 +51,6 @@ final class RedisCaller {
     RedisCaller(World world, String name, RedisLink link) {
         simulator = world.simulator();
         history = world.history();
-        ledger = world.ledger();
         keys = world.keys();
 
         this.name = name;
@@ -92,7 +89,7 @@ final class RedisCaller {
             List<?> page = list(reply);
             List<Version> rows = list(page.get(2)).stream()
                     .map(RedisCaller::list)
-                    .map(row -> version(Key.of((String) row.getFirst()), row.subList(1, 3)))
+                    .map(row -> version(Key.of((String) row.getFirst()), row.subList(1, row.size())))
                     .toList();
             chosen.accept(number(page.getFirst()));
             Span covered = page.get(1) instanceof String resume ? span.withEnd(Key.of(resume)) : span;
@@ -259,8 +256,9 @@ final class RedisCaller {
                 .toList();
     }
 
-    private Version version(Key key, List<?> valueAndTimestamp) {
-        return ledger.withItsDeadline(key, number(valueAndTimestamp.getLast()), bytes(valueAndTimestamp.getFirst()));
+    private static Version version(Key key, List<?> items) {
+        long expires = items.size() > 2 ? number(items.get(2)) : Version.NEVER;
+        return new Version(key, number(items.get(1)), bytes(items.getFirst()), expires);
     }
 
     private static String text(Key key) {
