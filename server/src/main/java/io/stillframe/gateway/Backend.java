@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import java.util.function.BooleanSupplier;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Direction;
@@ -35,7 +36,11 @@ interface Backend {
         return CompletableFuture.allOf();
     }
 
-    CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait);
+    /** The wait ends early once the call has been abandoned, which any thread may ask. */
+    CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait, BooleanSupplier abandoned);
+
+    /** An empty page whose cursor is where the call starts. It waits for no export. */
+    CompletableFuture<ChangePage> startOfChanges(ReadChanges call);
 
     CompletableFuture<Long> now();
 

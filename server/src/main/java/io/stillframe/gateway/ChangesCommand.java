@@ -1,5 +1,7 @@
 package io.stillframe.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.stillframe.protocol.ChangePage;
@@ -13,7 +15,7 @@ final class ChangesCommand {
 
     private ChangesCommand() {}
 
-    static RedisOperation parse(Arguments arguments) {
+    static RedisOperation parse(Arguments arguments, FeedPolls polls) {
         Span span = new Span(arguments.bound(), arguments.bound());
         int starts = 0;
         long from = 0;
@@ -41,13 +43,15 @@ final class ChangesCommand {
         if (starts != 1) {
             throw new Refusal("ERR SF.CHANGES needs either FROM or CURSOR, once");
         }
-        return read(new ReadChanges(span, from, cursor, Math.clamp(limit, 1, Integer.MAX_VALUE), false), wait);
+        var poll = polls.prepare(
+                new ReadChanges(span, from, cursor, Math.clamp(limit, 1, Integer.MAX_VALUE), false), wait);
+        return new RedisOperation.OnSpan(span, backend -> poll.apply(backend).thenCompose(page -> reply(backend, page)));
     }
 
-    private static RedisOperation read(ReadChanges call, Duration wait) {
-        return new RedisOperation.OnSpan(
-                call.span(),
-                backend -> backend.aside(other -> other.changes(call, wait).thenApply(ChangesCommand::pageReply)));
+    private static CompletableFuture<Reply> reply(Backend backend, ChangePage page) {
+        return page.versions().isEmpty()
+                ? completedFuture(pageReply(page))
+                : backend.aside(_ -> completedFuture(pageReply(page)));
     }
 
     private static Reply pageReply(ChangePage page) {

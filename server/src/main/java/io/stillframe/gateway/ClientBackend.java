@@ -1,5 +1,8 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.backup.feed.FindFeedStart;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import io.stillframe.client.AsyncClient;
@@ -41,6 +44,8 @@ record ClientBackend(
         @Nullable ClientBackend large,
         LongSupplier goneNanos)
         implements Backend {
+    private static final Duration FEED_START_TIMEOUT = Duration.ofSeconds(8);
+
     static ClientBackend open(
             Environment environment, Loop loop, Loop largeLoop, ClientOptions cluster, Self self, OwnNode local) {
         AtomicLong highestSeen = new AtomicLong();
@@ -102,8 +107,16 @@ record ClientBackend(
     }
 
     @Override
-    public CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait) {
-        return client.changesFor(goneNanos, call, wait);
+    public CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait, BooleanSupplier abandoned) {
+        return client.changesFor(() -> abandoned.getAsBoolean() ? Long.MAX_VALUE : goneNanos.getAsLong(), call, wait);
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> startOfChanges(ReadChanges call) {
+        return client.call(new FindFeedStart(call), FEED_START_TIMEOUT)
+                .exceptionallyCompose(failure -> Futures.failed(
+                        Futures.isTransient(failure) ? ErrorCode.UNAVAILABLE : Futures.codeOf(failure),
+                        Futures.messageOf(failure)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import java.util.function.BooleanSupplier;
 import io.stillframe.access.Pass;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.ChangePage;
@@ -50,8 +51,13 @@ record GuardedBackend(Backend store, Pass pass) implements Backend {
     }
 
     @Override
-    public CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait) {
-        return pass.readFor(call, () -> store.changes(call, wait));
+    public CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait, BooleanSupplier abandoned) {
+        return pass.readFor(call, () -> store.changes(call, wait, abandoned));
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> startOfChanges(ReadChanges call) {
+        return pass.readFor(call, () -> store.startOfChanges(call));
     }
 
     @Override

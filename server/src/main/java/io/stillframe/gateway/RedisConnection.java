@@ -202,6 +202,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (!takesCommands()) {
             discardInput();
         }
+        if (!unparsed.isEmpty()) {
+            session.feeds().interrupt();
+        }
         if (!inputEnded) {
             channel.config().setAutoRead(unparsed.isEmpty());
         }
@@ -296,6 +299,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void checkForStall() {
+        session.feeds().dropUnclaimed();
+        reportHeldBytes();
         // While input is waiting to be parsed, the delay is ours and not the client's.
         checksWithoutRequest = parser.isInsideRequest() && unparsed.isEmpty() ? checksWithoutRequest + 1 : 0;
         checksWithoutSend = unsentBytes > 0 ? checksWithoutSend + 1 : 0;
@@ -326,6 +331,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         for (ByteBuf input : unparsed) {
             socketBytes += input.capacity();
         }
-        memory.report(parser.heldBytes() + session.heldBytes(), replies.replyBytes(), socketBytes);
+        long replyBytes = replies.replyBytes() + session.feeds().heldBytes();
+        memory.report(parser.heldBytes() + session.heldBytes(), replyBytes, socketBytes);
     }
 }

@@ -30,6 +30,7 @@ final class RedisSession {
     private final ConnectionCommands connection;
     private final Pass pass;
     private final ConnectionMemory memory;
+    private final FeedPolls feeds;
     private Transaction transaction = new Transaction();
     private boolean ended;
 
@@ -40,6 +41,7 @@ final class RedisSession {
         this.gateway = gateway;
         pass = gateway.guard().passFor(bearer, peerAddress);
         memory = new ConnectionMemory(gateway, pass.role());
+        feeds = new FeedPolls(memory);
         connection = new ConnectionCommands(gateway.nextConnectionId(), peerAddress);
     }
 
@@ -66,6 +68,10 @@ final class RedisSession {
         return memory;
     }
 
+    FeedPolls feeds() {
+        return feeds;
+    }
+
     long heldBytes() {
         return transaction.heldBytes();
     }
@@ -78,7 +84,10 @@ final class RedisSession {
     RedisOperation interpret(Frame frame) {
         return switch (frame) {
             case Frame.Words request -> interpret(new Arguments(request.words()), request.heldBytes());
-            case Frame.Skipped(var command, Refusal refusal) -> refuse(command, refusal);
+            case Frame.Skipped(var command, Refusal refusal) -> {
+                feeds.interrupt();
+                yield refuse(command, refusal);
+            }
             case Frame.Malformed(String problem) -> end(new Reply.Failure("ERR Protocol error: " + problem));
         };
     }
@@ -86,6 +95,9 @@ final class RedisSession {
     private RedisOperation interpret(Arguments arguments, long heldBytes) {
         String keyword = arguments.keyword();
         Command command = Command.find(keyword);
+        if (command != Command.SF_CHANGES && command != Command.QUIT) {
+            feeds.interrupt();
+        }
         if (command == null) {
             // A web page can make a browser post to this port, and the body's lines would run as inline commands.
             ended = keyword.equals("POST") || keyword.equals("HOST:");
@@ -205,7 +217,7 @@ final class RedisSession {
             case PERSIST -> ExpiryCommands.persist(arguments);
             case SF_GET -> VersionCommands.get(arguments);
             case SF_SCAN -> VersionCommands.scan(arguments);
-            case SF_CHANGES -> ChangesCommand.parse(arguments);
+            case SF_CHANGES -> ChangesCommand.parse(arguments, feeds);
             case SF_NOW -> VersionCommands.now();
             case SF_PUT -> VersionCommands.put(arguments);
             case SF_DEL -> VersionCommands.del(arguments);

@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import java.util.function.BooleanSupplier;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Condition;
@@ -42,13 +43,19 @@ class MemoryBackend implements Backend {
 
     /** Its cursor is a timestamp, and it ignores the limit. */
     @Override
-    public synchronized CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait) {
+    public synchronized CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait, BooleanSupplier abandoned) {
         long from = call.cursor() == null ? call.from() : Long.parseLong(call.cursor());
         List<Version> versions = history.values().stream()
                 .flatMap(ofKey -> ofKey.tailMap(from, false).values().stream())
                 .filter(version -> call.span().contains(version.key()))
                 .toList();
         return CompletableFuture.completedFuture(new ChangePage(Long.toString(clock), clock, versions, false));
+    }
+
+    @Override
+    public CompletableFuture<ChangePage> startOfChanges(ReadChanges call) {
+        long from = call.cursor() == null ? call.from() : Long.parseLong(call.cursor());
+        return CompletableFuture.completedFuture(new ChangePage(Long.toString(from), from, List.of(), false));
     }
 
     @Override

@@ -64,12 +64,20 @@ public final class ChangeFeed {
     /** Call this on the control loop. All else is on the cluster's own. */
     public static void serve(Cluster cluster, Ranges ranges, Admission admission, MemoryBudget memory, Clock clock) {
         cluster.handle(ReadStretches.class, Role.NODE, new ChangeReader(cluster, ranges, admission)::answer);
-        cluster.handle(ReadChanges.class, Role.READ, new ChangeFeed(cluster, memory, clock)::answer);
+        ChangeFeed feed = new ChangeFeed(cluster, memory, clock);
+        cluster.handle(ReadChanges.class, Role.READ, feed::answer);
+        cluster.handle(FindFeedStart.class, Role.NODE, start -> feed.answerUnread(start.call()));
     }
 
     private CompletableFuture<ChangePage> answer(ReadChanges call) {
         Filling filling = new Filling(new PageDraft(startOf(call), call.limit()), call);
         filling.advance();
+        return filling.result;
+    }
+
+    private CompletableFuture<ChangePage> answerUnread(ReadChanges call) {
+        Filling filling = new Filling(new PageDraft(startOf(call), call.limit()), call);
+        filling.skip();
         return filling.result;
     }
 
@@ -144,6 +152,14 @@ public final class ChangeFeed {
                 advanceAfter(reserve(page.bytesMax).thenAccept(room -> result.whenComplete((_, _) -> room.close())));
             } else {
                 new Gathering(cluster, page).run(position).whenComplete((_, failure) -> onGathered(failure));
+            }
+        }
+
+        void skip() {
+            if (call.cursor() == null) {
+                nowOnceStarted().whenComplete((_, failure) -> finish(failure));
+            } else {
+                finish(null);
             }
         }
 

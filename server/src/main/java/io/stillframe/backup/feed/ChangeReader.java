@@ -135,7 +135,7 @@ final class ChangeReader {
         return new Unread(stretch, open, closures.periods());
     }
 
-    /** A consumer gets a short page rather than wait long, since its connection's later commands wait too. */
+    /** A consumer gets a short page rather than wait long, since its call would time out. */
     private CompletableFuture<List<Finding>> read(Reading reading, long endNanos) {
         long leftNanos = endNanos - loop.nanoTime();
         if (!reading.wantsPermit() || leftNanos <= 0) {
