@@ -41,7 +41,14 @@ final class DetachedImport {
     /** The file is opened here, since a name such as /dev/fd/63 means nothing to another process. */
     private static Process launch(ImportCommand command) throws IOException {
         List<String> words =
-                new ArrayList<>(List.of(Processes.detacher(), Processes.launcher(), "import", "-", "--json"));
+                new ArrayList<>(List.of(Processes.detacher(), Processes.launcher(), "import", "--json"));
+        words.add(command.producer == null ? "-" : "--run=" + command.producer);
+        if (command.rowCount != null) {
+            words.add("--rows=" + command.rowCount);
+        }
+        if (command.headerLine != null) {
+            words.add("--header-line=" + command.headerLine);
+        }
         words.add(ImportCommand.IN_BACKGROUND + "=" + command.fileName());
         words.add("--spaces=" + command.spaces);
         words.add("--addr=" + String.join(",", requireNonNull(command.addresses)));
@@ -50,7 +57,7 @@ final class DetachedImport {
         }
         ProcessBuilder builder = new ProcessBuilder(words)
                 .redirectInput(
-                        command.file.equals(ImportCommand.STANDARD_INPUT)
+                        command.file == null || command.file.equals(ImportCommand.STANDARD_INPUT)
                                 ? Redirect.INHERIT
                                 : Redirect.from(command.file.toFile()));
         if (Boolean.getBoolean("stillframe.terminal")) {

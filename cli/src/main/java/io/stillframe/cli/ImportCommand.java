@@ -1,5 +1,9 @@
 package io.stillframe.cli;
 
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.importer.ProducerOutput;
+import io.stillframe.importer.Declared;
+import static java.util.Objects.requireNonNull;
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.importer.ImportFile;
@@ -30,9 +34,32 @@ final class ImportCommand extends ClusterAction {
 
     @Parameters(
             paramLabel = "FILE",
+            arity = "0..1",
             description =
-                    "JSON lines as 'backup dump' prints them, or CSV with the columns key and value. - is standard input.")
+                    "JSON lines as 'backup dump' prints them, or CSV with the columns key and value. - is standard input. A pipe needs --rows.")
+    @Nullable
     Path file;
+
+    @Option(
+            names = "--run",
+            paramLabel = "COMMAND",
+            description = "In place of FILE: import what this shell command prints, if all of it succeeds.")
+    @Nullable
+    String producer;
+
+    @Option(
+            names = "--rows",
+            paramLabel = "N",
+            description = "Import nothing unless there are exactly this many rows, without the header.")
+    @Nullable
+    Long rowCount;
+
+    @Option(
+            names = "--header-line",
+            paramLabel = "N",
+            description = "The CSV header is on this line. Leave out all above it, even what could be a row.")
+    @Nullable
+    Integer headerLine;
 
     @Option(
             names = "--spaces",
@@ -53,6 +80,9 @@ final class ImportCommand extends ClusterAction {
 
     @Override
     void run() throws IOException, InterruptedException {
+        if ((file == null) == (producer == null)) {
+            throw badUsage("give either a FILE or --run COMMAND.");
+        }
         cluster().servingNode(); // A wrong address should not cost the time that the file takes.
         if (detach) {
             DetachedImport.start(this);
@@ -82,18 +112,45 @@ final class ImportCommand extends ClusterAction {
         if (backgroundName != null) {
             return backgroundName;
         }
+        if (file == null) {
+            return "the output of --run";
+        }
         return file.equals(STANDARD_INPUT) ? "standard input" : file.toString();
     }
 
     private SortedRows sort() throws IOException {
-        boolean piped = file.equals(STANDARD_INPUT);
-        File source = (piped ? Path.of("/dev/stdin") : file).toFile();
-        try (InputStream in = piped ? System.in : new FileInputStream(file.toFile());
-                ProgressBar bar = new ProgressBar(err())) {
-            return ImportFile.sort(
-                    in, !source.isFile(), spaces, SortLimits.ofThisProcess(), new Reading(bar, source.length()));
+        try {
+            if (file != null) {
+                return sort(file);
+            }
+            try (InputStream output = new ProducerOutput(requireNonNull(producer))) {
+                return sort(output, false, 0);
+            }
         } catch (StillframeException refusal) {
             throw new Failure(fileName() + ": " + refusal.getMessage() + ". Nothing was imported.");
+        }
+    }
+
+    private SortedRows sort(Path path) throws IOException {
+        boolean piped = path.equals(STANDARD_INPUT);
+        File source = (piped ? Path.of("/dev/stdin") : path).toFile();
+        long size = source.length();
+        long modified = source.lastModified();
+        try (InputStream in = piped ? System.in : new FileInputStream(source)) {
+            SortedRows rows = sort(in, !source.isFile(), size);
+            if (source.isFile() && (source.length() != size || source.lastModified() != modified)) {
+                rows.close();
+                throw new StillframeException(
+                        ErrorCode.ERR, "it changed while it was read. Wait for the program that writes it to end");
+            }
+            return rows;
+        }
+    }
+
+    private SortedRows sort(InputStream source, boolean isPipe, long size) throws IOException {
+        try (ProgressBar bar = new ProgressBar(err())) {
+            Declared declared = new Declared(spaces, rowCount, headerLine);
+            return ImportFile.sort(source, isPipe, declared, SortLimits.ofThisProcess(), new Reading(bar, size));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.stillframe.importer;
 
+import java.util.function.Predicate;
+import java.util.OptionalInt;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -27,6 +29,9 @@ record CsvHeader(int linesAbove, int lines, char separator, List<String> names, 
     static final List<String> NEEDED = List.of("key", "value");
 
     private static final String SEPARATORS = ",;\t|";
+    /** Excel reads a file's separator from such a first line. */
+    private static final String SEPARATOR_HINT = "sep=";
+
     private static final int LINES_ABOVE_MAX = 20;
 
     private static final Pattern LINE_END = Pattern.compile("\r\n?|\n");
@@ -46,6 +51,26 @@ record CsvHeader(int linesAbove, int lines, char separator, List<String> names, 
             throw BadInput.at(linesAbove + 1L, "two columns are named '" + name + "'");
         }
         return names.indexOf(name);
+    }
+
+    /** The number of the first line above this that has a key and a field for its value, or is a row of another format. */
+    OptionalInt firstRowAbove(String start, Predicate<String> isOtherRow) {
+        for (int above = 0; above < linesAbove; ) {
+            String rest = LINE_END.split(start, above + 1)[above];
+            String line = rest.lines().findFirst().orElse("");
+            CsvHeader row = firstRowOf(rest, above, separator);
+            // A row with a misplaced quote has no fields for the parser.
+            List<String> fields = row.width > 0 ? row.names : List.of(line.split(Pattern.quote("" + separator), -1));
+            int key = columnOf("key");
+            boolean fits = Math.max(row.width, fields.size()) > Math.max(key, columnOf("value"))
+                    && key < fields.size()
+                    && !fields.get(key).isBlank();
+            if ((fits && !line.equalsIgnoreCase(SEPARATOR_HINT + separator)) || isOtherRow.test(line)) {
+                return OptionalInt.of(above + 1);
+            }
+            above += row.lines;
+        }
+        return OptionalInt.empty();
     }
 
     /** What the file has that is not imported. */

@@ -1,5 +1,6 @@
 package io.stillframe.importer;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.protocol.Key;
@@ -12,7 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
-/** Reads a file of either format, which its first lines show. It reads only once, so a pipe will do. */
+/** Reads a file of either format, which its first lines show. It reads only once. */
 public final class ImportFile {
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final int START_BYTES = 64 << 10;
@@ -39,8 +40,13 @@ public final class ImportFile {
      * @param isPipe whether its end may be where the program that wrote it failed
      */
     public static SortedRows sort(
-            InputStream source, boolean isPipe, Spaces spaces, SortLimits limits, Listener listener)
+            InputStream source, boolean isPipe, Declared declared, SortLimits limits, Listener listener)
             throws IOException {
+        if (isPipe && declared.rows() == null) {
+            throw BadInput.of("a pipe does not show whether the program before it failed half way. Let this command run"
+                    + " that program, with --run 'PROGRAM', or give the number of rows, with --rows N, or save the"
+                    + " text and import that file");
+        }
         Counted counted = new Counted(source, listener);
         InputStream in = new BufferedInputStream(counted, START_BYTES);
         if (Arrays.equals(peek(in, BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
@@ -50,8 +56,9 @@ public final class ImportFile {
         CsvHeader header = CsvHeader.findIn(start);
         try (Sorter sorter = new Sorter(limits)) {
             if (header != null) {
+                requireNoRowAbove(header, start, declared.headerLine());
                 header.notes().forEach(listener::onNote);
-                long lineEnds = new CsvFormat(header, spaces).read(in, sorter);
+                long lineEnds = new CsvFormat(header, declared.spaces()).read(in, sorter);
                 if (isPipe && !counted.isAtLineEnd) {
                     sorter.awaitAll();
                     throw BadInput.at(
@@ -62,7 +69,28 @@ public final class ImportFile {
                 requireJson(start);
                 readJson(in, sorter, listener);
             }
+            long rows = sorter.countRows();
+            if (declared.rows() != null && declared.rows() != rows) {
+                throw BadInput.of("its number of rows is %,d, and --rows says %,d. A header and empty lines are not rows"
+                        .formatted(rows, declared.rows()));
+            }
             return sorter.finish(listener::onChecked);
+        }
+    }
+
+    /** A file that was sorted, or joined to another, can have its header among its rows. */
+    private static void requireNoRowAbove(CsvHeader header, String start, @Nullable Integer headerLine) {
+        int line = header.linesAbove() + 1;
+        if (headerLine == null) {
+            header.firstRowAbove(start, JSON_START.asPredicate()).ifPresent(row -> {
+                throw BadInput.at(
+                        row,
+                        "it could be a row, but the header is below it, on line " + line
+                                + ". Move the header to the top, or pass --header-line " + line
+                                + " to leave out all that is above it");
+            });
+        } else if (headerLine != line) {
+            throw BadInput.at(line, "it is the header, and --header-line says " + headerLine);
         }
     }
 

@@ -50,6 +50,11 @@ final class Sorter implements AutoCloseable {
         }
     }
 
+    long countRows() {
+        awaitAll();
+        return sums.keys();
+    }
+
     /** Refuses a file with no rows, or with a repeated key. The progress is that of the search for one. */
     SortedRows finish(DoubleConsumer progress) {
         awaitAll();

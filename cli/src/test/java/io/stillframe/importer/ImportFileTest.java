@@ -1,14 +1,13 @@
 package io.stillframe.importer;
 
+import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.RowFormat;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.mvcc.VersionView;
@@ -50,6 +49,8 @@ class ImportFileTest implements ImportFile.Listener {
     private Spaces spaces = Spaces.CHECK;
     private int chunkBytes = 128;
     private boolean isPipe;
+    private Long rowCount;
+    private Integer headerLine;
 
     @ParameterizedTest
     @ValueSource(
@@ -83,6 +84,11 @@ class ImportFileTest implements ImportFile.Listener {
                 arguments("", "it has no rows"),
                 arguments("key,value", "it has no rows"),
                 arguments("{a}1,1\n", "line 1: it is neither"),
+                arguments("admin,ann\nkey,value\nuser,1\n", "line 1: it could be a row"),
+                arguments("title\n\nadmin,\nkey,value\nuser,1\n", "line 3: it could be a row"),
+                arguments("1;\"a\nb\";x;y\nvalue;key\n1;user\n", "line 1: it could be a row"),
+                arguments("a,\"1\" inch\nkey,value\nuser,1\n", "line 1: it could be a row"),
+                arguments(A + "\nkey;value\nuser;1\n", "line 1: it could be a row"),
                 arguments("key,value,key\n", "line 1: two columns are named 'key'"),
                 arguments("title\nkey,value\na,\"1\n2\"\nb,x,y\n", "line 5: it has more fields"),
                 arguments("key,value\na,1\nb\n", "line 3: it has no field for the column 'value'"),
@@ -138,8 +144,9 @@ class ImportFileTest implements ImportFile.Listener {
     @Test
     void aPipeThatEndsInsideALineIsRefused() throws IOException {
         isPipe = true;
-
+        rowCount = 2L;
         assertThatThrownBy(() -> read("key,value\na,4775954\nb,477")).hasMessageStartingWith("line 3: the pipe ends");
+        rowCount = 1L;
         assertThat(read("key,value\na,1\n")).containsExactly(row("a", "1"));
         assertThat(read(A)).containsExactly(row("a", "1"));
     }
@@ -147,12 +154,30 @@ class ImportFileTest implements ImportFile.Listener {
     @Test
     void soIsOneWhoseWriterDiesBetweenTwoRows() {
         isPipe = true;
-        String whole = "key,value\na,1\nb,2\n";
+        assertThatThrownBy(() -> read("key,value\na,1\n")).hasMessageContainingAll("--run", "--rows");
+        rowCount = 2L;
+        assertThatThrownBy(() -> read("key,value\na,1\n")).hasMessageStartingWith("its number of rows is 1, and --rows says 2");
+    }
 
-        Throwable refusal = catchThrowable(() -> read(whole.substring(0, whole.indexOf("b,2"))));
+    @ParameterizedTest
+    @ValueSource(strings = {"%s; exit 3", "(%s; exit 3) | cat", "(%s; exit 3); echo b,2", "%s; printf '\"'; exit 3"})
+    void aProgramsOutputCountsOnlyIfAllOfItSucceeds(String failing) throws IOException {
+        String whole = "echo key,value; echo a,1";
+        try (var good = new ProducerOutput(whole);
+                var bad = new ProducerOutput(failing.formatted(whole));
+                SortedRows rows = sort(good)) {
+            assertThat(rowsIn(rows, rows.span())).containsExactly(row("a", "1"));
+            assertThatThrownBy(() -> sort(bad)).hasMessageStartingWith("the command ended with status 3");
+        }
+    }
 
-        KnownIssue.expectedToFail(
-                "a refusal", () -> assertThat(refusal).as("a refusal").isNotNull());
+    @Test
+    void aTitleThatCouldBeARowIsLeftOutOnlyOnRequest() throws IOException {
+        String text = "Accounts,\nExported,today\nkey,value\na,1\n";
+        assertThatThrownBy(() -> read(text)).hasMessageContaining("--header-line 3");
+        headerLine = 3;
+        assertThat(read(text)).containsExactly(row("a", "1"));
+        assertThatThrownBy(() -> read("b,2\n" + text)).hasMessageStartingWith("line 4: it is the header");
     }
 
     @Test
@@ -292,8 +317,12 @@ class ImportFileTest implements ImportFile.Listener {
     }
 
     private SortedRows sort(byte[] file) throws IOException {
+        return sort(new ByteArrayInputStream(file));
+    }
+
+    private SortedRows sort(InputStream file) throws IOException {
         return ImportFile.sort(
-                new ByteArrayInputStream(file), isPipe, spaces, new SortLimits(dir, 3, chunkBytes, 12), this);
+                file, isPipe, new Declared(spaces, rowCount, headerLine), new SortLimits(dir, 3, chunkBytes, 12), this);
     }
 
     private List<Version> read(String text) throws IOException {
