@@ -40,8 +40,7 @@ final class DetachedImport {
 
     /** The file is opened here, since a name such as /dev/fd/63 means nothing to another process. */
     private static Process launch(ImportCommand command) throws IOException {
-        List<String> words =
-                new ArrayList<>(List.of(Processes.detacher(), Processes.launcher(), "import", "--json"));
+        List<String> words = new ArrayList<>(List.of(Processes.detacher(), Processes.launcher(), "import", "--json"));
         words.add(command.producer == null ? "-" : "--run=" + command.producer);
         if (command.rowCount != null) {
             words.add("--rows=" + command.rowCount);

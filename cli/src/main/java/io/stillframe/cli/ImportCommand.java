@@ -1,16 +1,17 @@
 package io.stillframe.cli;
 
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.importer.ProducerOutput;
-import io.stillframe.importer.Declared;
 import static java.util.Objects.requireNonNull;
+
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.importer.Declared;
 import io.stillframe.importer.ImportFile;
+import io.stillframe.importer.ProducerOutput;
 import io.stillframe.importer.Sender;
 import io.stillframe.importer.SortLimits;
 import io.stillframe.importer.SortedRows;
 import io.stillframe.importer.Spaces;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import java.io.File;
 import java.io.FileInputStream;

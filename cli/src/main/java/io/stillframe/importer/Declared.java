@@ -8,4 +8,5 @@ import org.jspecify.annotations.Nullable;
  * @param rows how many it has, without its header
  * @param headerLine the line of a CSV file's header, above which nothing is a row
  */
-public record Declared(Spaces spaces, @Nullable Long rows, @Nullable Integer headerLine) {}
+public record Declared(
+        Spaces spaces, @Nullable Long rows, @Nullable Integer headerLine) {}

@@ -1,6 +1,5 @@
 package io.stillframe.importer;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.protocol.Key;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a file of either format, which its first lines show. It reads only once. */
 public final class ImportFile {
@@ -71,8 +71,9 @@ public final class ImportFile {
             }
             long rows = sorter.countRows();
             if (declared.rows() != null && declared.rows() != rows) {
-                throw BadInput.of("its number of rows is %,d, and --rows says %,d. A header and empty lines are not rows"
-                        .formatted(rows, declared.rows()));
+                throw BadInput.of(
+                        "its number of rows is %,d, and --rows says %,d. A header and empty lines are not rows"
+                                .formatted(rows, declared.rows()));
             }
             return sorter.finish(listener::onChecked);
         }

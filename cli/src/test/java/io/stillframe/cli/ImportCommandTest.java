@@ -94,12 +94,17 @@ class ImportCommandTest {
     void aDetachedImportChecksItsProgramAndItsCountToo() {
         String rows = "echo a,title; echo key,value; echo run/a,1";
 
-        assertThat(cli.run("import", "--detach", "--header-line=2", "--run", rows + "; exit 3").err())
+        assertThat(cli.run("import", "--detach", "--header-line=2", "--run", rows + "; exit 3")
+                        .err())
                 .contains("status 3");
-        assertThat(cli.run("import", "--detach", "--header-line=2", "--rows=2", "--run", rows).err())
+        assertThat(cli.run("import", "--detach", "--header-line=2", "--rows=2", "--run", rows)
+                        .err())
                 .contains("number of rows is 1");
         assertThat(cli.run("import").status()).isEqualTo(2);
-        assertThat(cli.json("import", "--header-line=2", "--run", rows).get("keys").asInt()).isEqualTo(1);
+        assertThat(cli.json("import", "--header-line=2", "--run", rows)
+                        .get("keys")
+                        .asInt())
+                .isEqualTo(1);
     }
 
     @Test

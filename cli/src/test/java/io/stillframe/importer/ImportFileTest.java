@@ -1,6 +1,5 @@
 package io.stillframe.importer;
 
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -19,6 +18,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -156,7 +156,8 @@ class ImportFileTest implements ImportFile.Listener {
         isPipe = true;
         assertThatThrownBy(() -> read("key,value\na,1\n")).hasMessageContainingAll("--run", "--rows");
         rowCount = 2L;
-        assertThatThrownBy(() -> read("key,value\na,1\n")).hasMessageStartingWith("its number of rows is 1, and --rows says 2");
+        assertThatThrownBy(() -> read("key,value\na,1\n"))
+                .hasMessageStartingWith("its number of rows is 1, and --rows says 2");
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package io.stillframe.gateway;
 
-import java.util.function.BooleanSupplier;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Direction;
@@ -13,6 +12,7 @@ import io.stillframe.protocol.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 

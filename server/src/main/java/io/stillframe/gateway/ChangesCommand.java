@@ -1,13 +1,13 @@
 package io.stillframe.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** {@code SF.CHANGES start end (FROM ts | CURSOR c) [LIMIT n] [BLOCK ms]}. */
 final class ChangesCommand {
@@ -45,7 +45,8 @@ final class ChangesCommand {
         }
         var poll = polls.prepare(
                 new ReadChanges(span, from, cursor, Math.clamp(limit, 1, Integer.MAX_VALUE), false), wait);
-        return new RedisOperation.OnSpan(span, backend -> poll.apply(backend).thenCompose(page -> reply(backend, page)));
+        return new RedisOperation.OnSpan(
+                span, backend -> poll.apply(backend).thenCompose(page -> reply(backend, page)));
     }
 
     private static CompletableFuture<Reply> reply(Backend backend, ChangePage page) {

@@ -1,16 +1,15 @@
 package io.stillframe.gateway;
 
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.backup.feed.FindFeedStart;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNullElse;
 
+import io.stillframe.backup.feed.FindFeedStart;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.ScanPage;
 import io.stillframe.environment.Environment;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Direction;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
@@ -26,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.stillframe.gateway;
 
-import java.util.function.BooleanSupplier;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Condition;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A versioned store that answers at once. Its timestamps count writes, from 1001, and it keeps no deadlines. */
 class MemoryBackend implements Backend {
@@ -43,7 +43,8 @@ class MemoryBackend implements Backend {
 
     /** Its cursor is a timestamp, and it ignores the limit. */
     @Override
-    public synchronized CompletableFuture<ChangePage> changes(ReadChanges call, Duration wait, BooleanSupplier abandoned) {
+    public synchronized CompletableFuture<ChangePage> changes(
+            ReadChanges call, Duration wait, BooleanSupplier abandoned) {
         long from = call.cursor() == null ? call.from() : Long.parseLong(call.cursor());
         List<Version> versions = history.values().stream()
                 .flatMap(ofKey -> ofKey.tailMap(from, false).values().stream())

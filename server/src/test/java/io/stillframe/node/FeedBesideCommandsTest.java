@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A feed whose pages each wait seconds for the export throttle, on a connection that has other work too. */
 class FeedBesideCommandsTest {
-    private static final List<String> KEYS = IntStream.range(0, 5).mapToObj(n -> "k" + n).toList();
+    private static final List<String> KEYS =
+            IntStream.range(0, 5).mapToObj(n -> "k" + n).toList();
     private static final Duration PROMPTLY = Duration.ofMillis(100);
 
     private final TestCluster cluster = TestCluster.of(3);

@@ -120,11 +120,6 @@ public final class Ledger {
         return undone.contains(version);
     }
 
-    /** For an answer that has no place for the deadline. */
-    public Version withItsDeadline(Key key, long timestamp, byte[] value) {
-        return new Version(key, timestamp, value, writtenBy(key, timestamp).expires());
-    }
-
     boolean has(Version version) {
         return writtenBy(version.key(), version.timestamp()).equals(version);
     }
