@@ -76,14 +76,10 @@ abstract class ClusterAction extends Action {
         return now;
     }
 
-    /** While any node runs version 0.6.0, nothing is recorded. */
     private List<UnsettledPeriod> unsettled(Call<Admin.Unsettled> call) {
         try {
             return cluster().callBriefly(call).periods();
         } catch (StillframeException e) {
-            if (Futures.messageOf(e).contains("an older version")) {
-                return List.of();
-            }
             throw new Failure("cannot find out whether cluster time showed the time of day then: "
                     + Futures.messageOf(e) + ". Try again, or give --as-of a timestamp.");
         }

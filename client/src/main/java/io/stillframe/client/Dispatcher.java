@@ -52,9 +52,6 @@ final class Dispatcher {
     final Rereads rereads;
     final EarlyDeletes earlyDeletes;
 
-    /** Some leader has shown that no node runs 0.6.0 any more. */
-    boolean knowsOfUpgrade;
-
     final AtomicLong highestSeen;
     private final ClusterPin pin;
     private final Standbys standbys;

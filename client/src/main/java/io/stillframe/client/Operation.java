@@ -247,15 +247,6 @@ abstract class Operation<T> implements RpcConnection.Listener {
         return connection == askedForTime;
     }
 
-    /** The process that said hello may have been replaced unnoticed, so the connection must first outlast a request. */
-    final void refuseByHello(RpcConnection connection, Response.Failure refusal) {
-        if (hasAskedForTime(connection)) {
-            onRefused(refusal);
-        } else {
-            askForTime(connection, Duration.ZERO);
-        }
-    }
-
     /** Stops waiting for the attempt in flight, if there is one. */
     final void abandonAttempt() {
         if (sentOn != null) {

@@ -9,7 +9,6 @@ import io.stillframe.protocol.Validation;
 import io.stillframe.rpc.RpcConnection;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A request that is safe to send any number of times just as it is: a read, or a step of a restore. */
 final class RepeatableOperation<T> extends Operation<T> {
@@ -29,36 +28,10 @@ final class RepeatableOperation<T> extends Operation<T> {
     }
 
     @Override
-    boolean prepareFor(RpcConnection connection) {
-        Response.Failure refusal = connection.knowsDeadlines() ? null : refusalOfVersion06();
-        if (refusal != null) {
-            refuseByHello(connection, refusal);
-        }
-        return refusal == null;
-    }
-
-    private Response.@Nullable Failure refusalOfVersion06() {
-        String notYet = " works only once every node runs 0.7.0 or later; see `stillframe status`";
-        return switch (request) {
-            case Request.Time time
-            when time.ofCluster() -> new Response.Failure(ErrorCode.CROSSGROUP, "`run`" + notYet);
-            case Request.Attempt attempt
-            when attempt.write().needsUpgrade() -> Response.Failure.needsUpgrade(attempt.write());
-            case Request.Load load when load.hasDeadlines() -> Response.Failure.DEADLINES_NEED_UPGRADE;
-            case Request.Scan scan
-            when scan.isReverse() -> new Response.Failure(ErrorCode.ERR, "a reverse scan" + notYet);
-            case Request.Scan scan
-            when scan.listsVersions() -> new Response.Failure(ErrorCode.ERR, "a key's history" + notYet);
-            default -> null;
-        };
-    }
-
-    @Override
     boolean mayWrite() {
         return !(request instanceof Request.Get
                 || request instanceof Request.Scan
                 || request instanceof Request.Time
-                || (request instanceof Request.Attempt attempt && attempt.issuedAt() == 0)
                 || request instanceof Request.Inquire);
     }
 

@@ -13,7 +13,6 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.RpcConnection;
-import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -82,9 +81,6 @@ final class WriteOperation<T> extends Operation<T> {
     /** The attempt in flight is expected to be applied, so later writes may be sent behind it. */
     private boolean promising;
 
-    /** It is a transaction, and its node cannot keep that in order with other writes. */
-    private boolean goesAlone;
-
     private boolean retryingAlone;
 
     /**
@@ -150,18 +146,6 @@ final class WriteOperation<T> extends Operation<T> {
     /** By an old reading a new write would expire too early to ride out a failover, and a retry would not be sent. */
     @Override
     boolean prepareFor(RpcConnection connection) {
-        if (write.hasNewFields() && !connection.knowsDeadlines()) {
-            refuseByHello(connection, Response.Failure.needsUpgrade(write));
-            return false;
-        }
-        if (connection.openedBeforeUpgrade() && !dispatcher.knowsOfUpgrade && !isUnsettled() && write.needsUpgrade()) {
-            askForUpgrade();
-            return false;
-        }
-        goesAlone = crossesGroups && !connection.ordersTransactions();
-        if (goesAlone && follows().length > 0) {
-            return false;
-        }
         boolean asked = hasAskedForTime(connection);
         long doubtNanos = connection.clockDoubtNanos();
         if (issuedAt == NOT_ISSUED) {
@@ -353,7 +337,7 @@ final class WriteOperation<T> extends Operation<T> {
 
     @Override
     void onSent() {
-        promising = !retryingAlone && !goesAlone;
+        promising = !retryingAlone;
         if (promising) {
             wakeFollowers();
         }
@@ -418,14 +402,6 @@ final class WriteOperation<T> extends Operation<T> {
                     retry();
                 }
             }
-            case NOT_UPGRADED -> {
-                // Another leader may have heard of the upgrade first, and applied an earlier attempt.
-                if (isUnsettled()) {
-                    retry();
-                } else {
-                    fail(write.codeBeforeUpgrade(), failure.message());
-                }
-            }
             // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
             case ERR, CROSSGROUP, EXPIRED -> fail(failure.code(), failure.message());
             default -> {
@@ -459,27 +435,6 @@ final class WriteOperation<T> extends Operation<T> {
                 later.onKeysFree();
             }
         }
-    }
-
-    /**
-     * A refusal would not settle an earlier attempt, whose leader might have heard of the upgrade first. So until one has, the
-     * write goes only as an attempt that expired long ago.
-     */
-    private void askForUpgrade() {
-        asking = true;
-        Request expired = new Request.Attempt(0, 0, 0, 0, 0, NOTHING, write);
-        dispatcher
-                .submit(new RepeatableOperation<>(dispatcher, expired, 0, Function.identity()))
-                .whenComplete((unused, failure) -> {
-                    asking = false;
-                    ErrorCode code = Futures.codeOf(requireNonNull(failure));
-                    if (code == ErrorCode.ISSUED_TOO_LONG_AGO || code == ErrorCode.OUT_OF_TIME) {
-                        dispatcher.knowsOfUpgrade = true;
-                        wake();
-                    } else if (!isFinished()) {
-                        onRefused(new Response.Failure(code, Futures.messageOf(failure)));
-                    }
-                });
     }
 
     private void queueFor(Key named) {

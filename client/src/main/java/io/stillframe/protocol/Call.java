@@ -11,11 +11,6 @@ public interface Call<R> {
     /** The reply of a call that has nothing to say. */
     record Ok() {}
 
-    /** A reply that may hold values which a caller of 0.6.0 cannot read. New fields need none of this. */
-    interface NewerReply {
-        Object forPreviousRelease();
-    }
-
     /**
      * A call with bytes that travel after its JSON, as they are. Its record must keep them out of the JSON. They are not
      * copied first, so they must not change before the call has succeeded, or ever if it fails. Its handler must not use

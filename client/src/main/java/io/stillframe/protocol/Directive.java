@@ -29,7 +29,7 @@ public interface Directive<R> extends Call<R> {
         return decider() == LEADER;
     }
 
-    /** Whether a second copy is harmless even on nodes of 0.7.0, which keep no receipts. */
+    /** Whether a second copy is harmless even without a receipt. */
     default boolean toleratesCopies() {
         return false;
     }

@@ -4,7 +4,7 @@ package io.stillframe.protocol;
 public enum ErrorCode {
     /** A bad request. Nothing was written. */
     ERR,
-    /** A write names keys of more than one group, and some node still runs 0.6.0. Nothing was written. */
+    /** No longer given. It keeps its place, and old receipts may hold it. */
     CROSSGROUP,
     /** A key, value, request or reply is over its limit. Nothing was written. */
     TOOLARGE,
@@ -32,7 +32,7 @@ public enum ErrorCode {
     DISK_FULL,
     /** The write's own deadline has passed. It was not applied, and never will be. */
     EXPIRED,
-    /** Internal: the request needs a release that some node does not run yet. This attempt wrote nothing. Callers see ERR. */
+    /** No longer given. It keeps its place. */
     NOT_UPGRADED,
     /** Internal: a transaction holds some of the keys. This attempt wrote nothing. Only nodes see it. */
     KEYS_HELD,

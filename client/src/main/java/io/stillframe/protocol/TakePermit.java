@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a {@link Directive}'s decider for leave to send it. This changes nothing. */
 public record TakePermit(String kind, int decider) implements Call<TakePermit.Reply> {
-    /** There is no permit while some node may run 0.7.0. The directive then goes as it is. */
+    /** A node of 0.7.1 gives no permit while it starts, or until its cluster has been upgraded to that release. */
     public record Reply(@Nullable Permit permit) {}
 
     /**

@@ -20,11 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the reply
  */
 public final class Errand<R> {
-    /** How nodes up to 0.7.0 answer a call that they do not know. Later ones know this one from their start. */
-    private static final String NO_PERMITS = "the node does not serve " + TakePermit.class.getSimpleName();
-
-    /** How they refuse a call, even one that they have passed on to a leader. */
-    private static final String LEADERLESS = "the metadata group has no leader";
 
     private static final int RENEWALS_MAX = 50;
 
@@ -79,14 +74,14 @@ public final class Errand<R> {
     }
 
     private CompletableFuture<R> attempt(Directive<R> directive, Way way, int renewalsLeft) {
-        return way.send(new TakePermit(kind(), directive.decider()))
-                .exceptionallyCompose(failure -> Futures.messageOf(failure).startsWith(NO_PERMITS)
-                        ? CompletableFuture.completedFuture(new TakePermit.Reply(null))
-                        : CompletableFuture.failedFuture(failure))
-                .thenCompose(reply -> {
-                    Permit permit = reply.permit();
-                    return permit == null ? sendBare(directive, way) : send(directive, permit, way, renewalsLeft);
-                });
+        return way.send(new TakePermit(kind(), directive.decider())).thenCompose(reply -> {
+            Permit permit = reply.permit();
+            return permit == null
+                    ? Futures.failed(
+                            ErrorCode.UNAVAILABLE,
+                            "the node is starting, or its cluster has yet to finish the upgrade to 0.7.1")
+                    : send(directive, permit, way, renewalsLeft);
+        });
     }
 
     private CompletableFuture<R> send(Directive<R> directive, Permit permit, Way way, int renewalsLeft) {
@@ -113,25 +108,6 @@ public final class Errand<R> {
             hopeless = outcome.refusal() == ErrorCode.UNKNOWN;
             inDoubt = hopeless || !onlyReceiptsCount;
             return CompletableFuture.completedFuture(PendingCall.replyTo(call, Json.toBytes(outcome.replyOrThrow())));
-        });
-    }
-
-    /** Nothing would stop a second copy, so there is none unless it is harmless. */
-    private CompletableFuture<R> sendBare(Directive<R> directive, Way way) {
-        if (inDoubt && !directive.toleratesCopies()) {
-            return Futures.failed(ErrorCode.UNAVAILABLE, "the node has yet to hear that the upgrade has ended");
-        }
-        return way.send(call).whenComplete(this::noteDoubt).exceptionallyCompose(failure -> {
-            if (Futures.messageOf(failure).startsWith(LEADERLESS)) {
-                inDoubt = true;
-            }
-            hopeless = inDoubt && !directive.toleratesCopies();
-            return hopeless
-                    ? Futures.failed(
-                            ErrorCode.UNKNOWN,
-                            Futures.messageOf(failure) + ". Until every node runs this version, a node that hangs may"
-                                    + " still carry the command out when it resumes; restart it instead")
-                    : CompletableFuture.failedFuture(failure);
         });
     }
 

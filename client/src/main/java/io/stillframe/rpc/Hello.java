@@ -1,7 +1,6 @@
 package io.stillframe.rpc;
 
 import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.RangeDescriptor;
 import org.jspecify.annotations.Nullable;
 
@@ -12,24 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param format the version of what nodes replicate to each other: log entries and replica data
  * @param linkTo the node that a peer link is meant for, or {@link RangeDescriptor#NO_NODE} on other connections
  * @param application false for a node, even one that has no id yet, and for an operator.
- * @param awaitsUpgrade see {@link Self#awaitsUpgrade}. It is sent only if it is true.
  */
 public record Hello(
-        Support protocol,
-        Support format,
-        String clusterId,
-        int nodeId,
-        int linkTo,
-        long clock,
-        boolean application,
-        boolean awaitsUpgrade) {
-    public static final Support PROTOCOL = new Support(2, 1);
-    public static final Support FORMAT = new Support(3, 2);
+        Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
+    public static final Support PROTOCOL = new Support(2, 2);
+    public static final Support FORMAT = new Support(4, 3);
 
-    /** Releases 0.4.0 and 0.5.0 state the format of 0.6.0, and are known by their shorter hello. */
-    private static final Support FORMAT_BEFORE_V06 = new Support(1, 1);
-
-    private static final int FORMAT_OF_V07 = 3;
+    private static final Support OWN_FORMAT_ONLY = new Support(FORMAT.version, FORMAT.version);
 
     /** The version that a build uses, and the oldest that it can still work with. */
     public record Support(int version, int oldest) {
@@ -43,27 +31,15 @@ public record Hello(
         }
     }
 
-    public Hello(
-            Support protocol,
-            Support format,
-            String clusterId,
-            int nodeId,
-            int linkTo,
-            long clock,
-            boolean application) {
-        this(protocol, format, clusterId, nodeId, linkTo, clock, application, false);
-    }
-
     public static Hello of(Self self, int linkTo) {
         return new Hello(
                 PROTOCOL,
-                FORMAT,
+                self.refusesPreviousRelease() ? OWN_FORMAT_ONLY : FORMAT,
                 self.clusterId(),
                 self.nodeId(),
                 linkTo,
                 self.now(),
-                self == Self.CLIENT,
-                self.awaitsUpgrade());
+                self == Self.CLIENT);
     }
 
     /** Reads the other end's first frame. Throws, with that end's reason, if it is a refusal. */
@@ -77,7 +53,7 @@ public record Hello(
     }
 
     public byte[] toFrame() {
-        ByteWriter out = FrameKind.HELLO
+        return FrameKind.HELLO
                 .start(64)
                 .writeVarint(protocol.version)
                 .writeVarint(protocol.oldest)
@@ -87,13 +63,8 @@ public record Hello(
                 .writeVarint(nodeId)
                 .writeVarint(linkTo)
                 .writeLong(clock)
-                .writeBoolean(application);
-        return (awaitsUpgrade ? out.writeBoolean(true) : out).toBytes();
-    }
-
-    /** Whether that end runs 0.6.0 or earlier, and so cannot read a version with a deadline or a new kind of job. */
-    public boolean isBeforeV07() {
-        return format.version < FORMAT_OF_V07;
+                .writeBoolean(application)
+                .toBytes();
     }
 
     public boolean opensLink() {
@@ -102,6 +73,9 @@ public record Hello(
 
     /** Why the node that says this hello will not talk to the caller, or null if it will. */
     public @Nullable String objectionTo(Hello caller) {
+        if (caller.protocol.version < protocol.oldest) {
+            return "this node works only with nodes, clients and command lines of 0.7.1 or later; upgrade the caller";
+        }
         if (!protocol.worksWith(caller.protocol)) {
             return mismatch("protocol", protocol, caller.protocol);
         }
@@ -112,25 +86,12 @@ public record Hello(
                     .formatted(clusterId, caller.clusterId);
         }
         if (callerJoined && !format.worksWith(caller.format)) {
-            return caller.isTooOld() ? tooOld("the caller") : mismatch("data format", format, caller.format);
+            return mismatch("data format", format, caller.format);
         }
         if (caller.opensLink() && !(bothJoined && caller.linkTo == nodeId)) {
             return "this is not node " + caller.linkTo + " of the caller's cluster";
         }
         return null;
-    }
-
-    /** Why the caller will not talk to the node that has answered with this hello, or null if it will. */
-    public @Nullable String objectionOf(Self caller) {
-        return isTooOld() && !(caller instanceof Self.Outsider) ? tooOld("the node") : null;
-    }
-
-    private boolean isTooOld() {
-        return format.version < FORMAT.oldest;
-    }
-
-    private static String tooOld(String who) {
-        return who + " runs a version before 0.6.0; upgrade it to 0.6.0 first";
     }
 
     private static String mismatch(String what, Support node, Support caller) {
@@ -139,23 +100,15 @@ public record Hello(
     }
 
     private static Hello readFields(ByteReader in) {
-        Support protocol = readSupport(in);
-        Support format = readSupport(in);
-        String clusterId = in.readString();
-        int nodeId = in.readInt();
-        int linkTo = in.readInt();
-        long clock = in.readLong();
-        return in.hasMore()
-                ? new Hello(
-                        protocol,
-                        format,
-                        clusterId,
-                        nodeId,
-                        linkTo,
-                        clock,
-                        in.readBoolean(),
-                        in.hasMore() && in.readBoolean())
-                : new Hello(protocol, FORMAT_BEFORE_V06, clusterId, nodeId, linkTo, clock, true);
+        // Releases before 0.6.0 end their hello early, and must still be told why they are refused.
+        return new Hello(
+                readSupport(in),
+                readSupport(in),
+                in.readString(),
+                in.readInt(),
+                in.readInt(),
+                in.readLong(),
+                !in.hasMore() || in.readBoolean());
     }
 
     private static Support readSupport(ByteReader in) {

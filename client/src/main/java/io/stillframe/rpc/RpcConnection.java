@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class RpcConnection {
     public static final long NOT_SENT = 0;
 
-    private static final int FORMAT_WITH_DEADLINES = 3;
-    private static final int PROTOCOL_WITH_ORDERED_TRANSACTIONS = 2;
-
     private static final int SILENT_TICKS = 5;
     private static final int DEAD_TICKS = 50;
     private static final int HELLO_TICKS = 100;
@@ -62,7 +59,6 @@ public final class RpcConnection {
 
     private final String address;
     private final Loop loop;
-    private final Self self;
     private final ClusterCheck check;
     private final Connection connection;
     private final Map<Long, Awaited> outstanding = new HashMap<>();
@@ -70,9 +66,6 @@ public final class RpcConnection {
     private final Silence silence = new Silence();
     private State state = State.CONNECTING;
     private boolean greeted;
-    private int nodeFormat;
-    private int nodeProtocol;
-    private boolean openedBeforeUpgrade;
     private int nodeId = RangeDescriptor.NO_NODE;
     private boolean ticking;
     private long lastId;
@@ -90,7 +83,6 @@ public final class RpcConnection {
     private String problem = "it does not answer";
 
     RpcConnection(Network network, Loop loop, Self self, ClusterCheck check, String address, HeardClock sharedClock) {
-        this.self = self;
         this.check = check;
         this.sharedClock = sharedClock;
         clock = new HeardClock(loop);
@@ -100,21 +92,6 @@ public final class RpcConnection {
         connection = network.connect(address, loop, new Inbound());
         connection.send(Hello.of(self, RangeDescriptor.NO_NODE).toFrame());
         startTicking();
-    }
-
-    /** A node of 0.6.0 closes a connection on which a write with a deadline comes. It must have said hello. */
-    public boolean knowsDeadlines() {
-        return nodeFormat >= FORMAT_WITH_DEADLINES;
-    }
-
-    /** Whether a write across groups may be in flight together with those that it follows, or that follow it. */
-    public boolean ordersTransactions() {
-        return nodeProtocol >= PROTOCOL_WITH_ORDERED_TRANSACTIONS;
-    }
-
-    /** Whether its node's hello showed that some node ran 0.6.0. */
-    public boolean openedBeforeUpgrade() {
-        return openedBeforeUpgrade;
     }
 
     public State state() {
@@ -256,19 +233,13 @@ public final class RpcConnection {
     }
 
     private void receiveHello(Hello node) {
-        String objection = node.objectionOf(self);
-        if (objection == null) {
-            objection = check.objectionTo(address, node.clusterId());
-        }
+        String objection = check.objectionTo(address, node.clusterId());
         if (objection != null) {
             close(objection);
             return;
         }
         hear(node.clock());
         nodeId = node.nodeId();
-        nodeFormat = node.format().version();
-        openedBeforeUpgrade = node.awaitsUpgrade() || node.isBeforeV07();
-        nodeProtocol = node.protocol().version();
         greeted = true;
     }
 

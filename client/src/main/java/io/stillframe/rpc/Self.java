@@ -39,8 +39,8 @@ public interface Self {
     /** Cluster time on this node. */
     long now();
 
-    /** Whether this node has been told that some node still runs 0.6.0. */
-    default boolean awaitsUpgrade() {
+    /** Whether this node deals only with nodes of its own release. */
+    default boolean refusesPreviousRelease() {
         return false;
     }
 

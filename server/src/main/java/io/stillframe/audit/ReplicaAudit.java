@@ -123,7 +123,7 @@ public final class ReplicaAudit implements AutoCloseable {
         cluster.handle(LookAt.class, Role.NODE, this::lookAt);
         cluster.forwardToLeader(Mismatches.ListMismatches.class, Role.READ);
         cluster.whenLeading(leader -> Mismatches.serve(leader, ranges::now));
-        cluster.whenLeading(leader -> UncomparedSpans.serve(cluster, leader, ranges::now));
+        cluster.whenLeading(leader -> UncomparedSpans.serve(leader, ranges::now));
         firstComparison = new FirstComparison(cluster, ranges, this::hurry);
         sampling = new Sampling(cluster);
         pause = cluster.loop().schedule(IDLE_PAUSE, this::step);

@@ -2,8 +2,6 @@ package io.stillframe.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.environment.Release;
-import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Call;
@@ -35,22 +33,21 @@ final class UncomparedSpans {
 
     record Plan(long notBefore) {}
 
-    private final Cluster cluster;
     private final MetaLeader leader;
     private final LongSupplier now;
     private final MetaTable<Plan> plans;
     private final SpanRows left;
 
-    private UncomparedSpans(Cluster cluster, MetaLeader leader, LongSupplier now) {
-        this.cluster = cluster;
+    private UncomparedSpans(MetaLeader leader, LongSupplier now) {
+
         this.leader = leader;
         this.now = now;
         this.plans = leader.table("first-comparison.1", Plan.class);
         this.left = new SpanRows(leader.table("uncompared-spans.1", Span.class), "from-");
     }
 
-    static void serve(Cluster cluster, MetaLeader leader, LongSupplier now) {
-        UncomparedSpans all = new UncomparedSpans(cluster, leader, now);
+    static void serve(MetaLeader leader, LongSupplier now) {
+        UncomparedSpans all = new UncomparedSpans(leader, now);
         leader.handle(ShareProgress.class, call -> completedFuture(all.onProgress(call)));
         leader.addWarnings(all::warnings);
     }
@@ -61,7 +58,7 @@ final class UncomparedSpans {
             return new Left(List.of(), true);
         }
         Plan plan = plans.get(PLAN);
-        if (plan == null && cluster.hasReached(Release.V0_7_0)) {
+        if (plan == null) {
             left.fill(leader.changes())
                     .put(plans, PLAN, new Plan(now.getAsLong() + WAIT_NANOS))
                     .commit();

@@ -17,6 +17,9 @@ public final class Release {
     /** What this build reports. No gate may name it, or the next upgrade would shut that gate again. */
     public static final int CURRENT = V0_8_0;
 
+    public static final String STEP_SKIPPED =
+            "the cluster has not finished an upgrade to 0.7.1. Start this node on 0.7.1 and finish that upgrade first, or stop all nodes and start them on this release";
+
     private Release() {}
 
     /** Null for a number that this build does not know. */

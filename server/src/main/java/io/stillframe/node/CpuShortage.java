@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -108,7 +107,7 @@ final class CpuShortage implements AutoCloseable {
         boolean mayBeShort = ranked(WINDOWS / 2 + 1, Pulse.Window::latePercent) >= limitPercent;
         isShort = ranked(WINDOWS / 2, Pulse.Window::latePercent) >= limitPercent;
         singledOut &= mayBeShort;
-        if (mayBeShort && !asking && agent.hasReached(Release.V0_7_0)) {
+        if (mayBeShort && !asking) {
             asking = true;
             isSingledOut(ranked(isShort ? WINDOWS / 2 : WINDOWS / 2 + 1, Pulse.Window::meanDelayNanos), peers)
                     .thenAccept(found -> {

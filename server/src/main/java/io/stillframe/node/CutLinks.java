@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -38,7 +37,7 @@ final class CutLinks implements AutoCloseable {
     /** Outlasts a few questions to go-betweens that cannot reach the peer either. */
     private static final long EVIDENCE_NANOS = Duration.ofSeconds(8).toNanos();
 
-    /** Any other node passes it on to the one that it names. Release 0.7.0 leaves the asker out. */
+    /** Any other node passes it on to the one that it names.  */
     record AskMissedPeers(int node, @Nullable Integer asker) implements Call<MissedPeers> {}
 
     /** It is empty if the node misses too many. */
@@ -134,8 +133,7 @@ final class CutLinks implements AutoCloseable {
 
     private void askAbout(int peer, Missed known, int through, boolean mayGiveWay) {
         known.asking = true;
-        Integer asker = agent.hasReached(Release.V0_7_1) ? agent.nodeId() : null;
-        agent.call(through, new AskMissedPeers(peer, asker), TIMEOUT).whenComplete((its, failure) -> {
+        agent.call(through, new AskMissedPeers(peer, agent.nodeId()), TIMEOUT).whenComplete((its, failure) -> {
             known.asking = false;
             if (failure != null) {
                 known.turn++;

@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -91,7 +90,7 @@ final class LargePackets implements AutoCloseable {
     }
 
     private void review() {
-        if (probing || !agent.hasReached(Release.V0_7_1)) {
+        if (probing) {
             return;
         }
         Set<Integer> stalled = replicas.links().takeStalled();

@@ -70,7 +70,6 @@ public final class Node implements Self, OwnNode {
     private volatile @Nullable Replicas replicas;
     private volatile @Nullable JoinList joinList;
     private volatile @Nullable Readiness readiness;
-    private volatile boolean hasNews;
     private volatile boolean stopping;
 
     /** Hears of the cluster on the control loop, before the node can lead, and of served writes on any thread. */
@@ -131,7 +130,12 @@ public final class Node implements Self, OwnNode {
 
     @Override
     public boolean awaitsUpgrade() {
-        return hasNews && !services.resultNow().agent().hasReached(Release.V0_7_0);
+        return false;
+    }
+
+    @Override
+    public boolean refusesPreviousRelease() {
+        return files.refusesPreviousRelease();
     }
 
     /** The least time that a write takes here, or {@link Long#MAX_VALUE} while the node does not know cluster time. */
@@ -301,6 +305,9 @@ public final class Node implements Self, OwnNode {
     private CompletableFuture<Replicas> openAsMember(NodeFiles.Saved saved) {
         identity = saved.identity();
         LOG.info("This is node {} of cluster {}", nodeId(), clusterId());
+        if (saved.view() != null && saved.view().release() < Release.V0_7_1) {
+            LOG.warn("This node works only with nodes of its own release, since {}", Release.STEP_SKIPPED);
+        }
         Removal check = new Removal(config, loop, files, saved);
         removal = check;
         return check.awaitMembership(server).thenCompose(_ -> openReplicas(saved, check.roster()));
@@ -347,7 +354,6 @@ public final class Node implements Self, OwnNode {
                 open.identity().replicasToCreate());
         guard.serveUsersWhile(started.agent()::hasCurrentRights);
         services.complete(started);
-        started.agent().firstNews().thenRun(() -> hasNews = true);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
                 .whenComplete((_, _) -> {
                     LOG.info("Node {} is serving at {}", nodeId(), config.address());
@@ -376,10 +382,6 @@ public final class Node implements Self, OwnNode {
 
     /** Takes events from the range loop, which may come before the services have started. */
     private final class RangeEvents implements RangeListener {
-        @Override
-        public boolean awaitsUpgrade() {
-            return Node.this.awaitsUpgrade();
-        }
 
         @Override
         public boolean hasSavedTimelines() {

@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.stillframe.environment.Release;
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Founding;
 import io.stillframe.protocol.ErrorCode;
@@ -180,6 +181,15 @@ final class NodeFiles {
     @Nullable
     ClusterView viewOnDisk() {
         return viewOnDisk;
+    }
+
+    /**
+     * This release keeps to no older ways than those of 0.7.1. Nodes of that release may have peers that need them, until their own
+     * upgrade has ended. Any thread may ask.
+     */
+    boolean refusesPreviousRelease() {
+        ClusterView view = viewOnDisk;
+        return view != null && view.release() < Release.V0_7_1;
     }
 
     /** Completes when the write of a view that is under way has ended, well or not. */

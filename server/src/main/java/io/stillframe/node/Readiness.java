@@ -127,12 +127,9 @@ final class Readiness {
 
     /** Completes with the obstacle, or with nothing. */
     private CompletableFuture<List<String>> ask(int peer, boolean silent) {
-        if (links.isTooOld(peer)) {
-            return CompletableFuture.completedFuture(List.of("node " + peer + " to be upgraded to 0.6.0 or later"));
-        }
-        if (!agent.hasReached(Release.V0_7_0)) {
-            // Release 0.6.0 does not know the question, so only its heartbeats can tell anything.
-            return CompletableFuture.completedFuture(silent ? awaitAnswerFrom(peer) : List.of());
+        if (links.isRefusedBy(peer) && !agent.hasReached(Release.V0_7_1)) {
+            return CompletableFuture.completedFuture(
+                    List.of("node " + peer + " to run this release, since " + Release.STEP_SKIPPED));
         }
         return agent.call(peer, new AskLag(agent.nodeId()), TIMEOUT).handle((lag, failure) -> {
             if (failure != null || lag.from() != peer) {

@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
@@ -116,10 +115,8 @@ final class SilentPeers {
     }
 
     private void askAboutTwin(int peer) {
-        if (agent.hasReached(Release.V0_7_0)) {
-            agent.call(peer, new AskSighting(agent.nodeId(), replicas.ranges().incarnation()), PROBE_TIMEOUT)
-                    .thenAccept(replicas.ranges()::hear);
-        }
+        agent.call(peer, new AskSighting(agent.nodeId(), replicas.ranges().incarnation()), PROBE_TIMEOUT)
+                .thenAccept(replicas.ranges()::hear);
     }
 
     private PeerNews news(Absences absences, Set<Integer> lost) {

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * Gathers records into batches, and keeps at most one batch on its way to the disk. Any strand adds records, and the log's
@@ -32,7 +31,6 @@ final class GroupCommit {
     private long changes;
     private long durableChanges;
     private long keptFrom;
-    private BooleanSupplier mayKeepParity = () -> false;
     private boolean keepsParity;
     private boolean headerWanted;
     private boolean busy;
@@ -106,8 +104,8 @@ final class GroupCommit {
         }
     }
 
-    synchronized void keepParityOnce(BooleanSupplier allowed) {
-        mayKeepParity = allowed;
+    synchronized void keepParity() {
+        keepsParity = true;
     }
 
     synchronized long durableChanges() {
@@ -162,7 +160,6 @@ final class GroupCommit {
         pendingLocation += bytes;
         long end = pendingLocation;
         parityDue = false;
-        keepsParity = keepsParity || mayKeepParity.getAsBoolean();
         boolean summed = keepsParity;
         LogSegment segment = segments.forBatch(location, bytes);
         threads.write(() -> {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,8 +156,8 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     }
 
     @Override
-    public void keepParityOnce(BooleanSupplier allowed) {
-        commits.keepParityOnce(allowed);
+    public void keepParity() {
+        commits.keepParity();
     }
 
     @Override

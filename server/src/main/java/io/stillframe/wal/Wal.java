@@ -5,7 +5,6 @@ import io.stillframe.raft.RaftLog;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +74,8 @@ public interface Wal extends AutoCloseable {
      */
     void checkpoint();
 
-    /** Once that is allowed, the log keeps what it needs to mend a bad sector. Releases before 0.7.1 then cannot read it. */
-    void keepParityOnce(BooleanSupplier allowed);
+    /** From now on the log keeps what it needs to mend a bad sector. The logs of releases before 0.7.1 have none of it. */
+    void keepParity();
 
     /** The damage that opening the log mended, or got past by a checkpoint, if any. */
     @Nullable

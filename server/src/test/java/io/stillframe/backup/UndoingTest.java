@@ -4,18 +4,19 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
+import io.stillframe.meta.MetaLeader;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimDisk;
@@ -100,22 +101,30 @@ class UndoingTest extends ClusterFixture {
     }
 
     @Test
-    void aRestoreFromBeforeAnUpgradeRevivesNoDeletedKey() {
-        cluster.nodes.forEach(node -> node.release = Release.V0_7_0);
-        TestCluster old = cluster.replace(new Admin.Init());
-        JobInfo job = pauseRestoreOverDeletedKeys(old);
+    void aRestoreThatAnEarlierReleaseBeganRevivesNoDeletedKey() {
+        JobInfo job = pauseRestoreOverDeletedKeys(cluster);
         pass(5);
-        old.nodes.forEach(node -> dropOverwrittenDeletes(requireNonNull(node.disk.store()), 0));
-        for (TestNode node : old.nodes) {
-            node.cutPower();
-            node.release = Release.CURRENT;
-            node.start();
-            pass(15);
+        cluster.nodes.forEach(node -> dropOverwrittenDeletes(requireNonNull(node.disk.store()), 0));
+        cluster.nodes.forEach(node -> node.whenLeading(UndoingTest::forgetThatStoresKeepTheBaseline));
+        // One term rewrites the row, and the next reads it.
+        for (int term = 0; term < 2; term++) {
+            TestNode coordinator = cluster.coordinator();
+            coordinator.cutPower();
+            pass(10);
+            coordinator.start();
+            pass(20);
         }
 
-        old.ended(old.call(new JobCalls.CancelJob(job.job())));
+        cluster.ended(cluster.call(new JobCalls.CancelJob(job.job())));
 
-        assertThat(old.contents()).isEmpty();
+        assertThat(cluster.contents()).isEmpty();
+    }
+
+    private static void forgetThatStoresKeepTheBaseline(MetaLeader leader) {
+        MetaTable<ObjectNode> jobs = leader.table("jobs.1", ObjectNode.class);
+        Map.Entry<String, ObjectNode> job = jobs.rows().lastEntry();
+        job.getValue().withObject("/plan/baseline").remove("kept_by_stores");
+        leader.changes().put(jobs, job.getKey(), job.getValue()).commit();
     }
 
     @Test
@@ -128,26 +137,6 @@ class UndoingTest extends ClusterFixture {
         assertThat(cluster.nodes)
                 .allSatisfy(node -> assertThat(versionsIn(requireNonNull(node.disk.store())))
                         .hasSize(400));
-    }
-
-    @Test
-    void aRollbackThatIsCancelledBeforeAnUpgradeLeavesNoVersion() {
-        cluster.nodes.forEach(node -> node.release = Release.V0_7_0);
-        TestCluster old = cluster.replace(new Admin.Init());
-        old.load(200, 400);
-        old.completed(old.startFull());
-        old.load(200, 10);
-        long before = old.await(old.client::now);
-        old.set("restore.rate", "1KiB");
-        JobInfo job = old.until(old.startReplace(NEWEST, "key/"), shown -> shown.doneBytes() > 0);
-
-        old.ended(old.call(new JobCalls.CancelJob(job.job())));
-
-        List<Version> rows =
-                old.await(() -> old.client.scan(Span.ALL, Request.LATEST, 1000)).rows();
-        assertThat(rows).hasSize(200).allMatch(row -> row.value().length == 10);
-        KnownIssue.expectedToFail(
-                "new versions", () -> assertThat(rows).as("new versions").noneMatch(row -> row.timestamp() > before));
     }
 
     private JobInfo pauseRestoreOverDeletedKeys(TestCluster target) {

@@ -172,17 +172,12 @@ class ClientReadTest extends ModelTestBase {
     }
 
     /** The first round finds no trace of the delete. The second goes to a new leader, which has yet to collect it. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMultiGetDoesNotReadAgainAsOfATimeBeforeACollectedDelete(boolean nodesStateValidity) {
-        cluster.statesValidity = nodesStateValidity;
+    @Test
+    void aMultiGetDoesNotReadAgainAsOfATimeBeforeACollectedDelete() {
         cluster.put("a", "deleted since");
         cluster.put("z", "kept");
         long threshold = await(client.delete(Key.of("a")));
-        answerFirst(
-                "a",
-                Version.absent(Key.of("a")),
-                nodesStateValidity ? new Validity(threshold, 0, ModelCluster.TIMELINE) : null);
+        answerFirst("a", Version.absent(Key.of("a")), new Validity(threshold, 0, ModelCluster.TIMELINE));
 
         assertThat(await(client.multiGet(keys("a", "z"))))
                 .map(ModelTestBase::text)
@@ -210,19 +205,6 @@ class ClientReadTest extends ModelTestBase {
                 .map(ModelTestBase::text)
                 .containsExactly("1", "2");
         assertThat(cluster.received).contains(new Request.Get(keys("a"), newest, true));
-    }
-
-    @Test
-    void aMultiGetReadsNodesOfThePreviousReleaseAsOfTheirRangesTime() {
-        cluster.statesValidity = false;
-        cluster.split("m", 2);
-        long written = cluster.put("z", "held");
-
-        assertThat(await(client.multiGet(keys("a", "z"))))
-                .map(ModelTestBase::text)
-                .containsExactly(null, "held");
-        assertThat((Request.Get) cluster.received.getLast())
-                .matches(get -> get.asOf() > written && !get.inMultiGet(), "is to be sealed");
     }
 
     /** Puts the key in a range of its own, whose first answer to a multi-get is this. */

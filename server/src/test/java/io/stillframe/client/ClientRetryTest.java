@@ -122,7 +122,6 @@ class ClientRetryTest extends ModelTestBase {
                 ErrorCode.UNAVAILABLE,
                 ErrorCode.OVERLOADED,
                 ErrorCode.RESTORING,
-                ErrorCode.NOT_UPGRADED,
                 ErrorCode.ISSUED_TOO_LONG_AGO)) {
             start(1);
             cluster.interceptor = (node, request, reply) -> reply.accept(

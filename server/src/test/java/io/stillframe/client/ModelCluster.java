@@ -58,9 +58,6 @@ final class ModelCluster {
     Interceptor interceptor = (node, request, reply) -> reply.accept(answer(node, request));
     boolean directoryUp = true;
 
-    /** Nodes of 0.6.0 do not. */
-    boolean statesValidity = true;
-
     /** Nodes that answer, but know only their own address. */
     Set<Integer> cutOff = Set.of();
 
@@ -146,7 +143,7 @@ final class ModelCluster {
     private Response get(Request.Get get) {
         List<Version> versions =
                 get.keys().stream().map(key -> read(key, get.asOf())).toList();
-        if (!get.wantsValidity() || !statesValidity) {
+        if (!get.wantsValidity()) {
             return new Response.Values(versions);
         }
         long from = versions.stream().mapToLong(Version::timestamp).max().orElseThrow();

@@ -100,11 +100,10 @@ class WatchCommandTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void existsOfLargeValuesSeesItsTransactionsOwnWritesAndKeepsItsWatches(boolean awaitsUpgrade) throws IOException {
+    @Test
+    void existsOfLargeValuesSeesItsTransactionsOwnWritesAndKeepsItsWatches() throws IOException {
         LimitedBackend backend = new LimitedBackend();
-        backend.awaitsUpgrade = awaitsUpgrade;
+
         try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             for (String key : List.of("a", "b", "c", "d", "e")) {
@@ -132,7 +131,7 @@ class WatchCommandTest {
     @ValueSource(ints = {1, Limits.VALUE_BYTES_MAX})
     void existsOfLargeValuesIsNotStarvedByOneKeyThatKeepsChanging(int changingBytes) throws IOException {
         LimitedBackend backend = new LimitedBackend();
-        backend.awaitsUpgrade = true;
+
         try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             client.call("SET", "{t}large", "x".repeat(Limits.VALUE_BYTES_MAX));
@@ -161,7 +160,7 @@ class WatchCommandTest {
     @Test
     void existsCountsValuesThatFitInNoReplyAndChangeOnce() throws IOException {
         LimitedBackend backend = new LimitedBackend();
-        backend.awaitsUpgrade = true;
+
         try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             client.call("SET", "{t}large", "x".repeat(Limits.VALUE_BYTES_MAX));
@@ -173,11 +172,10 @@ class WatchCommandTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void existsCountsALargeValueThatItsOwnTransactionHasSet(boolean awaitsUpgrade) throws IOException {
+    @Test
+    void existsCountsALargeValueThatItsOwnTransactionHasSet() throws IOException {
         LimitedBackend backend = new LimitedBackend();
-        backend.awaitsUpgrade = awaitsUpgrade;
+
         try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
                 RawClient client = server.connect()) {
             String exists = "EXISTS" + " new".repeat(5) + "\r\n";
@@ -195,7 +193,6 @@ class WatchCommandTest {
         volatile Step beforeGivenVersions;
 
         volatile Step beforeEveryWrite;
-        volatile boolean awaitsUpgrade;
 
         @Override
         public synchronized CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
@@ -208,11 +205,6 @@ class WatchCommandTest {
 
         @Override
         public synchronized CompletableFuture<Response.Written> write(Write write) {
-            if (awaitsUpgrade && write.hasNewFields()) {
-                return Futures.failed(
-                        write.codeBeforeUpgrade(),
-                        Response.Failure.needsUpgrade(write).message());
-            }
             if (beforeGivenVersions != null
                     && (write.conditions().stream().anyMatch(Condition.HasVersion.class::isInstance)
                             || write.steps().stream().anyMatch(Step.Inspect.class::isInstance))) {

@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.meta.calls.Internal;
@@ -42,14 +40,14 @@ class LateCommandsTest {
 
     @Test
     void anOldSettingDoesNotComeBack() {
-        form(Release.CURRENT);
+        form();
         undoDuringAPause(SHORTEN, LENGTHEN);
         assertThat(retention()).isEqualTo("5h");
     }
 
     @Test
     void aUsersOldRightsDoNotComeBack() {
-        form(Release.CURRENT);
+        form();
         undoDuringAPause(
                 new UserCalls.SetUser("ann", List.of(), List.of(), true),
                 new UserCalls.SetUser("ann", List.of(), List.of(), false));
@@ -59,14 +57,14 @@ class LateCommandsTest {
 
     @Test
     void aDroppedScheduleDoesNotComeBack() {
-        form(Release.CURRENT);
+        form();
         undoDuringAPause(CREATE, new ScheduleCalls.DropSchedule(1));
         assertThat(schedules()).isEmpty();
     }
 
     @Test
     void aResumedScheduleIsNotPausedAgain() {
-        form(Release.CURRENT);
+        form();
         long id = cluster.call(CREATE).schedule();
         undoDuringAPause(new ScheduleCalls.PauseSchedule(id), new ScheduleCalls.ResumeSchedule(id, false));
         assertThat(schedules()).singleElement().matches(schedule -> !schedule.paused());
@@ -74,7 +72,7 @@ class LateCommandsTest {
 
     @Test
     void theStepThatAFormerLeaderSentToARangeDoesNothingIfItComesLate() {
-        form(Release.CURRENT);
+        form();
         cluster.set("placement.balance", "off");
         Key key = Key.of("k");
         cluster.place(key, List.of(follower.id()));
@@ -96,57 +94,8 @@ class LateCommandsTest {
     }
 
     @Test
-    void theCallOfAnOldCommandLineThatHasHungUpDoesNothing() {
-        form(Release.CURRENT);
-        whenSent(SHORTEN, 0, () -> follower.freeze(PAUSE));
-        assertThat(catchThrowable(() -> cluster.result(wayTo(follower).send(SHORTEN))))
-                .isNotNull();
-        cluster.result(wayTo(leader).send(LENGTHEN));
-        cluster.runFor(PAUSE);
-
-        assertThat(retention()).isEqualTo("5h");
-    }
-
-    @Test
-    void theCallOfAnOldCommandLineDoesNothingEvenIfItIsNotSeenToHangUp() {
-        form(Release.CURRENT);
-        whenSent(SHORTEN, 0, () -> follower.freeze(PAUSE));
-        caller.call(follower.address, SHORTEN, Duration.ofSeconds(1));
-        cluster.runFor(Duration.ofMillis(50));
-        cluster.simulator.network().block(terminal.machine(), follower.machine);
-        cluster.result(cluster.send(leader, LENGTHEN));
-        cluster.runFor(PAUSE.multipliedBy(2));
-
-        KnownIssue.expectedToFail("10s", () -> assertThat(retention()).isEqualTo("5h"));
-    }
-
-    @Test
-    void duringAnUpgradeACommandWhoseOutcomeIsUnknownDoesNotOvertakeALaterOne() {
-        form(Release.V0_7_0);
-        whenSent(SHORTEN, 0, () -> follower.freeze(PAUSE));
-        Errand.once(SHORTEN, wayTo(follower));
-        cluster.runFor(Duration.ofMillis(50));
-        cluster.simulator.network().block(terminal.machine(), follower.machine);
-        cluster.result(cluster.send(leader, LENGTHEN));
-        cluster.runFor(PAUSE.multipliedBy(2));
-
-        KnownIssue.expectedToFail("10s", () -> assertThat(retention()).isEqualTo("5h"));
-    }
-
-    @Test
-    void duringAnUpgradeACommandThatMayHaveArrivedIsNotSentAgain() {
-        form(Release.V0_7_0);
-        Errand<?> errand = new Errand<>(SHORTEN);
-        whenSent(SHORTEN, 0, () -> follower.freeze(PAUSE));
-        Throwable failure = failedAttempt(errand, follower);
-
-        assertThat(errand.isWorthRepeating(failure)).isFalse();
-        assertThat(errand.giveUp(failure)).hasMessageContainingAll("may or may not", "when it resumes");
-    }
-
-    @Test
     void aJobThatMayHaveStartedIsNotReportedAsRefused() {
-        form(Release.CURRENT);
+        form();
         JobCalls.StartFingerprint start = new JobCalls.StartFingerprint(1, JobCalls.NEWEST);
         Errand<?> errand = new Errand<>(start);
         whenSent(start, 1, () -> {
@@ -163,7 +112,7 @@ class LateCommandsTest {
 
     @Test
     void aNodeThatLosesItsLeaderDoesNotDenyWhatItHasPassedOn() {
-        form(Release.CURRENT);
+        form();
         whenSent(
                 SHORTEN,
                 1,
@@ -177,9 +126,8 @@ class LateCommandsTest {
         assertThat(Futures.codeOf(failure)).isEqualTo(ErrorCode.UNKNOWN);
     }
 
-    private void form(int releaseOfTheThird) {
+    private void form() {
         List.of("", "", "").forEach(cluster::add);
-        cluster.nodes.getLast().release = releaseOfTheThird;
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());

@@ -101,7 +101,7 @@ class NotedLogDamageTest {
     @Test
     void aStartThatEndsJustAfterItHasMendedTheLogCostsNoData() throws IOException {
         Wal log = start();
-        log.keepParityOnce(() -> true);
+        log.keepParity();
         append(log, 1);
         simulator.runFor(PATIENCE);
         haltOnReading(log, 1);

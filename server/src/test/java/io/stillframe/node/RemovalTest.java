@@ -46,6 +46,13 @@ class RemovalTest {
         cluster.call(new Admin.Init());
         cluster.awaitServing();
         List<String> keys = cluster.fill(10);
+        // A node that has none yet would look drained while its first replicas are on their way.
+        cluster.eventually(
+                "replicas on every node",
+                () -> cluster.status().nodes().stream()
+                                .filter(node -> node.replicas() > 0)
+                                .count()
+                        == 6);
 
         for (int staying = 5; staying >= 3; staying--) {
             TestNode leaving = cluster.nodes.get(staying);
@@ -139,7 +146,7 @@ class RemovalTest {
         SimDisk volume = replaceForAMoment(cluster, machine);
         machine.disk = volume;
 
-        machine.release = Release.V0_7_0;
+        machine.release = Release.V0_7_1;
         machine.start();
         cluster.runFor(A_WHILE);
         assertThat(stateOf(cluster, 3)).isEqualTo(NodeStatus.State.REPLACED);

@@ -46,7 +46,7 @@ class StatusTest {
     void eachLiveNodesVersionIsListed() {
         cluster = withOneOldNode();
 
-        assertThat(cluster.status().nodes()).extracting(NodeStatus::version).containsExactly("0.8.0", "0.8.0", "0.6.0");
+        assertThat(cluster.status().nodes()).extracting(NodeStatus::version).containsExactly("0.8.0", "0.8.0", "0.7.1");
     }
 
     @Test
@@ -140,7 +140,7 @@ class StatusTest {
     private static TestCluster withOneOldNode() {
         TestCluster mixed = new TestCluster();
         IntStream.range(0, 3).forEach(_ -> mixed.add(""));
-        mixed.nodes.getLast().release = Release.V0_6_0;
+        mixed.nodes.getLast().release = Release.V0_7_1;
         mixed.nodes.forEach(TestNode::start);
         mixed.call(new Admin.Init());
         mixed.awaitServing();

@@ -326,18 +326,6 @@ class TimeAfterOutageTest {
         assertThat(mixed.clocksOfWriters()).isNotEmpty().allMatch(clock -> clock.stamp() > shown);
     }
 
-    /** The upgrade may have ended without its knowledge, and then no start would wait for that time. */
-    @Test
-    void aNodeThatKnowsOfNoUpgradeShowsNoTimeThatIsOnNoDisk() {
-        TestCluster mixed = mixed();
-
-        CompletableFuture<?> now = askTheTimeBesideAStuckDelete(mixed, false);
-        assertThat(now).isNotDone();
-
-        mixed.nodes.forEach(node -> node.disk.use = mixed.nodes.getFirst().disk.use);
-        mixed.result(now);
-    }
-
     /** Its third node runs 0.7.0, and its last seconds are on no disk. */
     private static TestCluster mixed() {
         TestCluster mixed = new TestCluster();

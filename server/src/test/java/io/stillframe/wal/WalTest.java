@@ -374,7 +374,7 @@ class WalTest {
     void anyOneWipedSectorIsMendedButAFilesFirstAndTheLogsLast(int entryBytes) throws IOException {
         WalOptions options = new WalOptions(1 << 20, 32 << 10, 64 << 10, 1 << 20);
         open(folder.mount(), options);
-        wal.keepParityOnce(() -> true);
+        wal.keepParity();
         for (int i = 0; i < 20; i++) {
             append(1, entryBytes);
             simulator.runFor(Duration.ofMillis(600));

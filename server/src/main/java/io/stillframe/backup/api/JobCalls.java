@@ -175,10 +175,5 @@ public final class JobCalls {
     public record ListJobs() implements Call<JobList> {}
 
     /** Jobs, oldest first. */
-    public record JobList(List<JobInfo> jobs) implements Call.NewerReply {
-        @Override
-        public JobList forPreviousRelease() {
-            return new JobList(jobs.stream().map(JobInfo::forPreviousRelease).toList());
-        }
-    }
+    public record JobList(List<JobInfo> jobs) {}
 }

@@ -1,6 +1,5 @@
 package io.stillframe.backup.api;
 
-import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Timestamp;
 import org.jspecify.annotations.Nullable;
 
@@ -55,37 +54,4 @@ public record JobInfo(
         boolean needsKey,
         boolean mayLackKeys,
         @Nullable KeyChanges changes,
-        boolean dryRun)
-        implements Call.NewerReply {
-    @Override
-    public JobInfo forPreviousRelease() {
-        return new JobInfo(
-                job,
-                kind.forPreviousRelease(),
-                state,
-                uri,
-                from,
-                asOf,
-                startedAt,
-                elapsedSeconds,
-                doneBytes,
-                progress,
-                bytesPerSecond,
-                secondsLeft,
-                waitingFor,
-                historyHeldSeconds,
-                error,
-                id,
-                versions,
-                bytes,
-                scannedBytes,
-                fingerprint,
-                keys,
-                schedule,
-                lagSeconds,
-                needsKey,
-                mayLackKeys,
-                changes,
-                dryRun);
-    }
-}
+        boolean dryRun) {}

@@ -22,15 +22,6 @@ public enum JobKind {
         return this == FULL || this == INCREMENTAL;
     }
 
-    /** The nearest kind that 0.6.0 knows. */
-    JobKind forPreviousRelease() {
-        return switch (this) {
-            case FULL, INCREMENTAL, RESTORE, FINGERPRINT -> this;
-            case IMPORT -> RESTORE;
-            case MERGE -> FULL;
-        };
-    }
-
     @JsonValue
     @Override
     public String toString() {

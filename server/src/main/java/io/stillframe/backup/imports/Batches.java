@@ -7,7 +7,6 @@ import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.restore.Loader;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.CollectionThreads;
-import io.stillframe.environment.Release;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
 import io.stillframe.meta.Cluster;
@@ -85,10 +84,6 @@ public final class Batches {
     }
 
     private CompletableFuture<ImportCalls.Opened> open(ImportCalls.Ticket ticket) {
-        if (!cluster.hasReached(Release.V0_7_0)) {
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE, "node " + cluster.nodeId() + " has yet to learn that the upgrade is over");
-        }
         return cluster.callLeader(new ReportRows(ticket, null, null))
                 .thenCompose(_ -> reserve())
                 .thenApply(room -> {

@@ -187,7 +187,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                                 job.order().collection(),
                                 job.name(),
                                 versions,
-                                Portion.expiredBy(job.backup().selection(), versions, term)))
+                                Portion.expiredBy(job.backup().selection(), versions)))
                 .thenApply(outcome -> job.with(outcome).in(Phase.FINISHING));
         failOnceDeleted(job, run, next);
         return next;

@@ -28,7 +28,7 @@ record FingerprintProcedure(Term term, JobStore store, ReadTimes times) implemen
     }
 
     private CompletableFuture<Outcome> hash(Selection state, PhaseRun run) {
-        return run.read(times.portions(state), read -> new Work.Hash(read.to(), Portion.expiredBy(state, read, term)));
+        return run.read(times.portions(state), read -> new Work.Hash(read.to(), Portion.expiredBy(state, read)));
     }
 
     private CompletableFuture<Void> record(Job job, PhaseRun run) {

@@ -9,7 +9,6 @@ import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
 import io.stillframe.backup.imports.ReportRows;
 import io.stillframe.backup.work.Extent;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Setting;
 import io.stillframe.protocol.Call;
@@ -56,10 +55,6 @@ final class ImportProcedure implements Procedure {
 
     /** That of the job which is importing these rows, if there is one. */
     static Order orderFor(ImportCalls.StartImport call, Term term, JobStore store) {
-        if (!term.cluster().hasReached(Release.V0_7_0)) {
-            throw new StillframeException(
-                    ErrorCode.ERR, "an import needs every node to run this release. Finish the upgrade first");
-        }
         Validation.checkKey(call.span().start());
         Validation.checkSpan(call.span());
         List<Key> cuts = call.file().cuts();

@@ -1,13 +1,10 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.format.Configuration;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
-import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.StillframeException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -28,14 +25,12 @@ final class Inheritance {
     /** These slow a restore down to protect traffic, of which there is none yet. */
     private static final String RESTORE_SETTINGS = "restore.";
 
-    private final Cluster cluster;
     private final LostWindows windows;
     private final MetaLeader leader;
     private final SavedSchedules schedules;
     private final MetaTable<Configuration> pending;
 
     Inheritance(Term term, SavedSchedules schedules, LostWindows windows) {
-        this.cluster = term.cluster();
         this.windows = windows;
         this.leader = term.leader();
         this.schedules = schedules;
@@ -45,7 +40,7 @@ final class Inheritance {
     /** What a backup saves. */
     Configuration own() {
         return new Configuration(leader.settings().changed(), schedules.saved(), leader.unsettledPeriods())
-                .withLost(cluster.hasReached(Release.V0_7_1) ? windows.ended() : List.of());
+                .withLost(windows.ended());
     }
 
     /** Notes what the restore's cluster inherits once it is complete. */

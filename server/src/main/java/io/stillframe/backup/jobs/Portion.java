@@ -1,7 +1,6 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.format.RunningRestore;
-import io.stillframe.environment.Release;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -38,11 +37,11 @@ public record Portion(Span span, @Nullable Selection selection) {
 
     /**
      * A state is read from before a running rollback, but its deadlines count at its own time. Gives that time, or 0 if the
-     * selection says all. A node of version 0.7.0 would ignore it.
+     * selection says all.
      */
-    static long expiredBy(Selection wanted, Selection read, Term term) {
+    static long expiredBy(Selection wanted, Selection read) {
         boolean isState = wanted.equals(Selection.stateAt(wanted.to()));
-        return isState && read.to() < wanted.to() && term.cluster().hasReached(Release.V0_7_1) ? wanted.to() : 0;
+        return isState && read.to() < wanted.to() ? wanted.to() : 0;
     }
 
     private static @Nullable Selection selectionAt(Key key, Selection wanted, List<RunningRestore> restores) {

@@ -9,7 +9,6 @@ import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Renaming;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
@@ -177,7 +176,7 @@ final class Provenance {
 
     /** Adds to the commit that ends a restore. */
     void record(Job restore, Changes changes) {
-        if (formerClusterOf(restore).isPresent() && term.cluster().hasReached(Release.V0_7_1)) {
+        if (formerClusterOf(restore).isPresent()) {
             changes.put(former, KEY, new Former(List.copyOf(formerClusters())));
         }
         String source = restore.succeeds() && restore.order().restoresAllKeys() ? restore.sourceCluster() : null;

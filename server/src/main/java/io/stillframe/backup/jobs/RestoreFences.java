@@ -8,7 +8,6 @@ import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.restore.SpanWalk;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Work;
-import io.stillframe.environment.Release;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -82,8 +81,7 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
                     && later < term.leader().gcThreshold()) {
                 throw new StillframeException(ErrorCode.UNAVAILABLE, TOO_SLOW);
             }
-            boolean kept =
-                    job.order().mode() != RestoreMode.FOLLOW && term.cluster().hasReached(Release.V0_7_1);
+            boolean kept = job.order().mode() != RestoreMode.FOLLOW;
             return new Baseline(later, pristine, kept);
         }));
     }

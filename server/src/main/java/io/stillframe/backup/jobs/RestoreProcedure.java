@@ -10,7 +10,6 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Strays;
 import io.stillframe.backup.work.Work;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
@@ -245,8 +244,7 @@ final class RestoreProcedure implements Procedure {
             }
             // Without the deletes beneath its rows, older values would come back. A rollback has protected them itself.
             if (plan.baseline() != null
-                    && (mode == RestoreMode.REPLACE || plan.baseline().keptByStores())
-                    && term.cluster().hasReached(Release.V0_7_1)) {
+                    && (mode == RestoreMode.REPLACE || plan.baseline().keptByStores())) {
                 return fences.walk(span -> fence.takeBack(span, plan.baselineAt()))
                         .thenApply(_ -> true);
             }
@@ -272,8 +270,7 @@ final class RestoreProcedure implements Procedure {
 
     private CompletableFuture<Void> open(Job job, RestoreFences fences) {
         boolean gated = provenance.isGated() || job.restore().closure() instanceof Closure.BehindGate;
-        boolean hidesPast =
-                !gated && provenance.bringsOthersKeys(job) && term.cluster().hasReached(Release.V0_7_1);
+        boolean hidesPast = !gated && provenance.bringsOthersKeys(job);
         return inheritance
                 .take(job)
                 .thenCompose(_ -> hidesPast ? fences.lift(fences.succession()) : CompletableFuture.allOf())

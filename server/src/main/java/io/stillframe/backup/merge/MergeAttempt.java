@@ -10,7 +10,6 @@ import io.stillframe.backup.tasks.Spread;
 import io.stillframe.backup.tasks.Task;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Location;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -96,9 +95,7 @@ public final class MergeAttempt {
     }
 
     private @Nullable Key packedRanges() {
-        return term.cluster().hasReached(Release.V0_7_1)
-                ? RestoreRanges.startsIn(term.leader()).pack()
-                : null;
+        return RestoreRanges.startsIn(term.leader()).pack();
     }
 
     private double shareDone(Answer.Planned plan) {

@@ -2,7 +2,6 @@ package io.stillframe.backup.restore;
 
 import io.stillframe.backup.restore.ParcelCalls.IngestParcel;
 import io.stillframe.backup.restore.ParcelCalls.StoreParcel;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -27,7 +26,7 @@ record Courier(Cluster cluster, ParcelPost post, RandomGenerator random, long jo
     /** Where a parcel for this key would go. Fails if the range could not take one. */
     ParcelPost.Delivery deliveryFor(Key key) {
         ParcelPost.Delivery delivery = post.deliveryFor(job, key);
-        if (delivery == null || !(delivery.absent().isEmpty() || cluster.hasReached(Release.V0_7_0))) {
+        if (delivery == null) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, "a member of the range is missing or being built");
         }
         return delivery;

@@ -5,7 +5,6 @@ import io.stillframe.backup.work.Totals;
 import io.stillframe.environment.Courtesy;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
 import io.stillframe.storage.run.Parcel;
 import io.stillframe.storage.run.ParcelWriter;
 import java.nio.ByteBuffer;
@@ -28,7 +27,6 @@ final class Packing {
     private ByteBuffer packed = ByteBuffer.allocate(0);
 
     private @Nullable Parcel sealed;
-    private boolean hasDeadlines;
     private long versions;
     private long logicalBytes;
 
@@ -67,10 +65,6 @@ final class Packing {
         return packed.hasRemaining() ? null : sealed;
     }
 
-    boolean hasDeadlines() {
-        return hasDeadlines;
-    }
-
     Totals totals() {
         return new Totals(versions, logicalBytes, 0, 0);
     }
@@ -95,7 +89,6 @@ final class Packing {
         }
         writer.add(row);
         versions++;
-        hasDeadlines |= row.expires() != Version.NEVER;
         logicalBytes += row.logicalBytes();
         return true;
     }

@@ -6,17 +6,14 @@ import io.stillframe.archive.format.VersionSource;
 import io.stillframe.backup.restore.ParcelCalls.StoreParcel;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Totals;
-import io.stillframe.environment.Release;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.range.ParcelPost.Waybill;
-import io.stillframe.runtime.Futures;
 import io.stillframe.storage.run.Parcel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -90,15 +87,7 @@ final class ParcelFeed implements Feed {
         part = room;
         boolean overdue = blocking.loop().nanoTime() - open.startNanos >= PARCEL_NANOS_MAX;
         return blocking.call(() -> pack(open.packing, room, bytes, overdue))
-                .thenCompose(movedBytes ->
-                        open.packing.hasDeadlines() && !courier.cluster().hasReached(Release.V0_7_0)
-                                ? refuseDeadlines()
-                                : send(open, room, movedBytes));
-    }
-
-    private static CompletableFuture<Step> refuseDeadlines() {
-        Response.Failure refusal = Response.Failure.DEADLINES_NEED_UPGRADE;
-        return Futures.failed(refusal.code(), refusal.message());
+                .thenCompose(movedBytes -> send(open, room, movedBytes));
     }
 
     /** About what a step's rows take once they are compressed. */

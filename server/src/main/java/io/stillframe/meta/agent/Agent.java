@@ -113,10 +113,6 @@ public final class Agent implements Cluster, AutoCloseable {
 
     /** Starts a term as the metadata leader. */
     public void lead(MetaLease lease) {
-        if (!hasReached(Release.V0_7_0)) {
-            // A node of release 0.6.0 cannot say what has changed since an earlier term.
-            survey = new RangeSurvey();
-        }
         if (!lease.ended().isDone()) {
             DirectoryStore catalog = new DirectoryStore(lease, loop(), survey);
             catalog.open(config.founding(), () -> lead(lease, catalog));
@@ -307,7 +303,7 @@ public final class Agent implements Cluster, AutoCloseable {
     /** Any thread may call this, with the caller's loop. */
     public <R> CompletableFuture<R> callPeer(RpcCaller caller, Loop loop, int node, Call<R> call, Duration timeout) {
         String address = roster.addressOf(node);
-        if (address != null && call instanceof Directive && hasReached(Release.V0_7_1)) {
+        if (address != null && call instanceof Directive) {
             return Errand.once(call, caller.wayTo(List.of(address), timeout));
         }
         return address == null

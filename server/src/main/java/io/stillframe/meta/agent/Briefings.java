@@ -1,6 +1,5 @@
 package io.stillframe.meta.agent;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.Roster;
@@ -32,14 +31,12 @@ final class Briefings {
     }
 
     void tick() {
-        if (cluster.hasReached(Release.V0_7_0)) {
-            List<Integer> ids = roster.metaVoters().stream()
-                    .map(Member::id)
-                    .filter(id -> !link.leadsTo(id))
-                    .toList();
-            voters.keySet().retainAll(ids);
-            ids.forEach(id -> voters.computeIfAbsent(id, Voter::new).tick());
-        }
+        List<Integer> ids = roster.metaVoters().stream()
+                .map(Member::id)
+                .filter(id -> !link.leadsTo(id))
+                .toList();
+        voters.keySet().retainAll(ids);
+        ids.forEach(id -> voters.computeIfAbsent(id, Voter::new).tick());
     }
 
     private final class Voter {

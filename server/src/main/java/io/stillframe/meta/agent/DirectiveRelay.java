@@ -1,6 +1,5 @@
 package io.stillframe.meta.agent;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
@@ -11,11 +10,6 @@ import java.util.concurrent.CompletableFuture;
 /** Passes operators' directives on to the metadata leader, or to the node that they name. */
 record DirectiveRelay(Cluster cluster) implements Directives.Relay {
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(15);
-
-    @Override
-    public boolean isOpen() {
-        return cluster.hasReached(Release.V0_7_1);
-    }
 
     @Override
     public <R> CompletableFuture<R> send(int decider, Call<R> call) {

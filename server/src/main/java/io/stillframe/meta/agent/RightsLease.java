@@ -1,6 +1,5 @@
 package io.stillframe.meta.agent;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.Roster;
@@ -60,8 +59,7 @@ final class RightsLease {
         long nowNanos = host.steadyNanos();
         if (endNanos - nowNanos < LOW_NANOS
                 && nowNanos - nextRoundNanos >= 0
-                && !roster.settings().users().isEmpty()
-                && roster.hasReached(Release.V0_7_1)) {
+                && !roster.settings().users().isEmpty()) {
             nextRoundNanos = nowNanos + ROUND_NANOS;
             askVoters(nowNanos);
         }

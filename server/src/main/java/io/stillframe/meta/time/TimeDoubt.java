@@ -1,6 +1,5 @@
 package io.stillframe.meta.time;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.ClockCalls;
 import io.stillframe.protocol.UnsettledPeriod;
@@ -39,9 +38,6 @@ final class TimeDoubt {
 
     /** Doubts a timestamp, and all since any earlier doubt that the leader has yet to hear of. */
     void raise(long timestamp) {
-        if (!cluster.hasReached(Release.V0_7_0)) {
-            return;
-        }
         UnsettledPeriod before = seen;
         long from = Math.max(0, timestamp - MARGIN_NANOS);
         seen = before == null

@@ -1,6 +1,5 @@
 package io.stillframe.meta.time;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.TimeSaver;
@@ -30,8 +29,7 @@ final class TimeSaves implements TimeSaver {
     @Override
     public void saveOn(List<Integer> voters, long timestamp) {
         cluster.loop().execute(() -> {
-            // Until then the time waits for its seal: the upgrade may have ended without this node's knowledge.
-            if (cluster.hasReached(Release.V0_7_1) && cluster.loop().nanoTime() - nextNanos >= 0) {
+            if (cluster.loop().nanoTime() - nextNanos >= 0) {
                 nextNanos = cluster.loop().nanoTime() + PAUSE_NANOS;
                 ask(voters, Math.max(timestamp, clock.passed().timestamp()));
             }

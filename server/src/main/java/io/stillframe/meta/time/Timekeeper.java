@@ -276,11 +276,8 @@ public final class Timekeeper {
         return standing.dueJumpNanos() > jumpNanosMax() ? 0 : standing.dueJumpNanos();
     }
 
-    /** Until all nodes are upgraded, no operator could raise it. */
     private long jumpNanosMax() {
-        return cluster.hasReached(Release.V0_7_1)
-                ? roster.settings().get(Setting.MAX_JUMP).toNanos()
-                : Long.MAX_VALUE;
+        return roster.settings().get(Setting.MAX_JUMP).toNanos();
     }
 
     private void change(Standing standing) {

@@ -1,6 +1,5 @@
 package io.stillframe.meta.time;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.time.TimeCalls.BindTimeline;
@@ -160,7 +159,6 @@ final class TimelineChange {
                 .thenCompose(bound -> {
                     long boundNanos = cluster.loop().nanoTime();
                     return outlastShownTime(bound, boundNanos + shownAheadNanos(before))
-                            .thenCompose(_ -> outlastPromises(bound))
                             .thenCompose(_ -> outlastCompany(bound, before, boundNanos));
                 })
                 .thenCompose(after -> {
@@ -177,7 +175,8 @@ final class TimelineChange {
      * the other's node measure its timeline before it looks here, so at least one gives way while that costs nothing.
      */
     private void giveWayToRivals(Charter charter, TimeSurvey before) {
-        boolean restsOnHoldover = !before.silent().isEmpty() && !before.coversKeyspace() && !restsOnCompany(before);
+        boolean restsOnHoldover =
+                !before.silent().isEmpty() && !before.coversKeyspace() && !before.canOutlastTheSilent();
         require(!restsOnHoldover || !hasRival.test(charter.id()), "another attempt has just been made");
     }
 
@@ -233,12 +232,6 @@ final class TimelineChange {
                 .thenCompose(_ -> outlastShownTime(bound, untilNanos));
     }
 
-    /** Release 0.6.0 does not show that a single silent node has lost its leases, so it is given the time to need new ones. */
-    private CompletableFuture<Void> outlastPromises(TimeSurvey bound) {
-        boolean unproven = bound.silent().size() == 1 && !cluster.hasReached(Release.V0_7_0);
-        return Futures.delay(cluster.loop(), unproven ? TimelinePort.LEASE_LENGTH : Duration.ZERO);
-    }
-
     /**
      * Repeats the proof until a silent node has stopped, and the new timeline has passed all that it can have stamped.
      * The questions also keep the other nodes from beginning a change of their own.
@@ -247,16 +240,12 @@ final class TimelineChange {
         long waitNanos = COMPANY_ENDS.toNanos() + Math.max(0, UNSAVED_TIME.toNanos() - before.jumpNanos(dueJumpNanos));
         boolean isOver = cluster.loop().nanoTime() - boundNanos > waitNanos;
         return prove(bound, before, 1).thenCompose(after -> {
-            if (isOver || !restsOnCompany(before) || after.coversKeyspace()) {
+            if (isOver || !before.canOutlastTheSilent() || after.coversKeyspace()) {
                 return CompletableFuture.completedFuture(after);
             }
             return Futures.delay(cluster.loop(), PROOF_PAUSE.plus(CALL_TIMEOUT_PER_NODE.multipliedBy(roster.size())))
                     .thenCompose(_ -> outlastCompany(bound, before, boundNanos));
         });
-    }
-
-    private boolean restsOnCompany(TimeSurvey trial) {
-        return cluster.hasReached(Release.V0_7_0) && trial.canOutlastTheSilent();
     }
 
     /** Shows that the nodes which did not answer cannot take writes by themselves. Gives the newest answers. */
@@ -272,7 +261,8 @@ final class TimelineChange {
                     require(again.answerers().equals(answered.answerers()), "another process answers for a node");
                     require(
                             again.coversKeyspace()
-                                    || (silent.size() == 1 && restsOnCompany(ownTimelines == 0 ? again : before))
+                                    || (silent.size() == 1
+                                            && (ownTimelines == 0 ? again : before).canOutlastTheSilent())
                                     || hasExpired(before, again, ownTimelines),
                             "nodes " + silent
                                     + " do not answer, and may be serving some range by themselves. Start them, and run `stillframe node lost ID` for any that is gone for good");

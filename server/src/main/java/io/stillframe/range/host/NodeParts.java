@@ -49,7 +49,7 @@ final class NodeParts {
 
         ClusterClock clock = new ClusterClock(environment::steadyNanos);
         Timelines knownTimelines = new Timelines(self, environment, clock);
-        wal.keepParityOnce(() -> config.hasReached(Release.V0_7_1));
+        wal.keepParity();
         diskCheck = new DiskCheck(wal, config.diskInDoubt(), config.listener()::onStaleDisk);
         outbox = new Outbox(self, environment, random.nextLong(), config.peers(), diskCheck, clock, knownTimelines);
         timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());

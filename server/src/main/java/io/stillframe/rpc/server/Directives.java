@@ -8,12 +8,10 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RunOnce;
 import io.stillframe.protocol.RunOnce.Outcome;
 import io.stillframe.protocol.TakePermit;
-import io.stillframe.rpc.Errand;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class Directives {
     /** The way to the deciders that are elsewhere. Any thread may use it. */
     public interface Relay {
-        /** Whether every node knows permits. */
-        boolean isOpen();
 
         <R> CompletableFuture<R> send(int decider, Call<R> call);
     }
@@ -48,8 +44,8 @@ public final class Directives {
             return completedFuture(new TakePermit.Reply(own.issue()));
         }
         Relay way = relay;
-        return way == null || !way.isOpen()
-                ? completedFuture(new TakePermit.Reply(null))
+        return way == null
+                ? Futures.failed(ErrorCode.UNAVAILABLE, "the node is starting")
                 : way.send(request.decider(), new TakePermit(request.kind(), Directive.RECEIVER));
     }
 
@@ -71,29 +67,5 @@ public final class Directives {
 
     private boolean isThisNode(int decider) {
         return decider == Directive.RECEIVER || decider == self.nodeId();
-    }
-
-    /**
-     * Takes the permits for a caller of an earlier release, which knows none. Such a caller hangs up before it tries
-     * another node, and that is the only sign that its call has lain here unread.
-     */
-    CompletableFuture<?> runBare(
-            Directive<?> directive, BooleanSupplier callerWaits, Supplier<CompletableFuture<?>> handler) {
-        return Errand.once(directive, new Errand.Way() {
-            @Override
-            @SuppressWarnings("unchecked") // Each branch answers its own kind of call.
-            public <T> CompletableFuture<T> send(Call<T> call) {
-                if (!callerWaits.getAsBoolean()) {
-                    return Futures.failed(ErrorCode.UNAVAILABLE, "the caller has hung up");
-                }
-                Call<?> sent = call;
-                CompletableFuture<?> answer = switch (sent) {
-                    case TakePermit request -> permit(request);
-                    case RunOnce attempt -> run(attempt, handler);
-                    default -> handler.get();
-                };
-                return (CompletableFuture<T>) answer;
-            }
-        });
     }
 }

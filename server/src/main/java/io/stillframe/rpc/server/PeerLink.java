@@ -9,7 +9,7 @@ import io.stillframe.rpc.Hello;
 import io.stillframe.rpc.Silence;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +26,7 @@ final class PeerLink {
     private static final int REFUSED_TICKS = 10;
 
     private final String address;
-    private final Function<Hello, @Nullable String> objectionTo;
+    private final Consumer<Boolean> onGreeting;
     private final Connection connection;
     private final AtomicInteger bytesSinceTick = new AtomicInteger();
     private volatile boolean warnedOfSize;
@@ -39,10 +39,10 @@ final class PeerLink {
     private int idleTicks;
     private int ticksBeforeRetry;
 
-    /** {@code objectionTo} hears the peer's hello, and says why the link must not be used, if so. */
-    PeerLink(Network network, Loop loop, String address, Hello hello, Function<Hello, @Nullable String> objectionTo) {
+    /** {@code onGreeting} hears whether the peer has accepted the link. */
+    PeerLink(Network network, Loop loop, String address, Hello hello, Consumer<Boolean> onGreeting) {
         this.address = address;
-        this.objectionTo = objectionTo;
+        this.onGreeting = onGreeting;
         connection = network.connect(address, loop, new Inbound());
         connection.send(hello.toFrame());
     }
@@ -95,13 +95,12 @@ final class PeerLink {
             unconfirmed = false;
             try {
                 if (frame.length > 0) {
-                    String objection = objectionTo.apply(Hello.read(frame));
+                    Hello.read(frame);
                     greeted = true;
-                    if (objection != null) {
-                        giveUp(objection);
-                    }
+                    onGreeting.accept(true);
                 }
             } catch (StillframeException e) {
+                onGreeting.accept(false);
                 giveUp(e.getMessage());
             }
         }

@@ -23,7 +23,7 @@ public final class PeerLinks implements AutoCloseable {
     private final Self self;
     private final IntFunction<@Nullable String> addressOf;
     private final Map<Target, Dialled> links = new ConcurrentHashMap<>();
-    private final Set<Integer> tooOld = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Boolean> accepted = new ConcurrentHashMap<>();
     private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
     private final Loop.Timer ticker;
     private volatile boolean closed;
@@ -50,9 +50,9 @@ public final class PeerLinks implements AutoCloseable {
         }
     }
 
-    /** Whether the node, when it last answered, ran a release that this one does not work with. Any thread may ask. */
-    public boolean isTooOld(int node) {
-        return tooOld.contains(node);
+    /** Whether the node, when it last answered, refused the link. Any thread may ask. */
+    public boolean isRefusedBy(int node) {
+        return !accepted.getOrDefault(node, true);
     }
 
     /** The nodes to which a link has stalled since the last call. Any thread may ask. */
@@ -89,16 +89,6 @@ public final class PeerLinks implements AutoCloseable {
         }
         Hello hello = Hello.of(self, target.node);
         return new Dialled(
-                address, new PeerLink(network, loop, address, hello, answer -> objectionTo(target.node, answer)));
-    }
-
-    private @Nullable String objectionTo(int node, Hello answer) {
-        String objection = answer.objectionOf(self);
-        if (objection == null) {
-            tooOld.remove(node);
-        } else {
-            tooOld.add(node);
-        }
-        return objection;
+                address, new PeerLink(network, loop, address, hello, answer -> accepted.put(target.node, answer)));
     }
 }

@@ -33,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -221,7 +220,7 @@ public final class RpcServer implements AutoCloseable {
         }
     }
 
-    CompletableFuture<?> answer(Pass caller, BooleanSupplier callerWaits, String name, byte[] json, ByteBuffer cargo) {
+    CompletableFuture<?> answer(Pass caller, String name, byte[] json, ByteBuffer cargo) {
         if (name.equals(TakePermit.class.getSimpleName())) {
             return decodeAside(TakePermit.class, json).thenCompose(request -> {
                 handlerFor(caller, request.kind());
@@ -232,10 +231,7 @@ public final class RpcServer implements AutoCloseable {
             caller.requireRole(Role.ADMIN, name);
             return decodeAside(RunOnce.class, json).thenCompose(attempt -> runOnce(caller, attempt));
         }
-        Manner manner = (call, handler) -> call instanceof Directive<?> directive
-                ? directives.runBare(directive, callerWaits, handler)
-                : handler.get();
-        return handlerFor(caller, name).answerer.answer(caller, json, cargo, manner);
+        return handlerFor(caller, name).answerer.answer(caller, json, cargo, (_, handler) -> handler.get());
     }
 
     /** Rights and the audit log go by the call inside. Its refusal is logged as a failure, but travels as a reply. Without the decider's word, the outcome is logged as unknown. */

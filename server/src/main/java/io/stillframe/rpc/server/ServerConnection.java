@@ -6,7 +6,6 @@ import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Network;
 import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Limits;
@@ -58,9 +57,6 @@ final class ServerConnection implements Network.Receiver {
     private volatile Phase phase = Phase.GREETING;
     private boolean counted;
     private int callerNode = RangeDescriptor.NO_NODE;
-
-    /** Set before the phase that lets requests in. */
-    private boolean callerIsOlder;
 
     ServerConnection(RpcServer server, Connection connection) {
         this.server = server;
@@ -171,7 +167,6 @@ final class ServerConnection implements Network.Receiver {
                 return;
             }
         }
-        callerIsOlder = caller.isBeforeV07();
         callerNode = caller.nodeId();
         phase = caller.opensLink() ? Phase.PEER_FRAMES : Phase.REQUESTS;
         connection.send(own.toFrame());
@@ -283,14 +278,12 @@ final class ServerConnection implements Network.Receiver {
         byte[] json = in.readBytes();
         ByteBuffer cargo = readCargo.apply(in);
         Backlog.Part backlog = cargo.hasRemaining() ? backlogs.cargo : backlogs.calls;
-        // A node of 0.6.0 learns of its removal only from the answer to a report, which takes these two calls.
-        boolean mayBeRemoved = callerIsOlder && (name.equals("FindLeader") || name.equals("AskLeader"));
-        if (!(mayBeRemoved ? findRoom(id, backlog, cost) : admit(id, backlog, cost))) {
+        if (!admit(id, backlog, cost)) {
             onEnd.run();
             return;
         }
-        Futures.attempt(() -> server.answer(pass, () -> phase != Phase.CLOSED, name, json, cargo)
-                        .thenApply(reply -> Frames.reply(id, server.self.now(), readable(reply))))
+        Futures.attempt(() -> server.answer(pass, name, json, cargo)
+                        .thenApply(reply -> Frames.reply(id, server.self.now(), reply)))
                 .whenComplete((frame, failure) -> {
                     backlog.finish(cost);
                     onEnd.run();
@@ -302,10 +295,6 @@ final class ServerConnection implements Network.Receiver {
                 });
     }
 
-    private Object readable(Object reply) {
-        return callerIsOlder && reply instanceof Call.NewerReply newer ? newer.forPreviousRelease() : reply;
-    }
-
     private void fail(long id, String name, Throwable failure) {
         if (!(failure instanceof StillframeException)) {
             LOG.error("The handler of {} failed", name, failure);
@@ -314,7 +303,7 @@ final class ServerConnection implements Network.Receiver {
     }
 
     private void respond(long id, Response response) {
-        byte[] frame = Frames.response(id, server.self.now(), callerIsOlder ? response.withoutDeadlines() : response);
+        byte[] frame = Frames.response(id, server.self.now(), response);
         if (connection.send(frame)) {
             countFailure(response);
         } else {

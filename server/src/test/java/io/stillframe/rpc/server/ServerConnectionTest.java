@@ -149,31 +149,21 @@ class ServerConnectionTest implements AutoCloseable {
     }
 
     @Example
-    void aNodeBeforeVersion06IsRefusedInBothDirectionsButItsClientsAreNot() {
-        Self node = new Identity("blue", 2, 99);
-        Hello ofOldNode = beforeVersion06(node);
+    void nodesAndClientsBeforeVersion071AreToldToUpgrade() {
+        for (String cluster : List.of("blue", Self.NO_CLUSTER)) {
+            Hello old = new Hello(new Hello.Support(1, 1), new Hello.Support(3, 2), cluster, 0, 0, 0, false);
 
-        assertThatThrownBy(() -> new Wire(Role.NODE).greet(ofOldNode)).hasMessageContaining("to 0.6.0 first");
-        assertThat(ofOldNode.objectionOf(node)).contains("to 0.6.0 first");
-        assertThat(ofOldNode.objectionOf(Self.OPERATOR)).isNull();
-        assertThat(new Wire(Role.WRITE).greet(beforeVersion06(Self.CLIENT)).closed)
-                .isFalse();
+            assertThatThrownBy(() -> new Wire(Role.NODE).greet(old)).hasMessageContaining("0.7.1 or later; upgrade");
+        }
     }
 
     @Example
-    void aNodeOfVersion06IsWelcomeAndWelcomesThisOne() {
-        Self node = new Identity("blue", 2, 99);
-        Hello ofPrevious = new Hello(Hello.PROTOCOL, new Hello.Support(2, 2), "blue", 2, 0, 0, false);
+    void aNodeOfVersion071IsWelcomeAndWelcomesThisOne() {
+        Hello previous = new Hello(new Hello.Support(2, 1), new Hello.Support(3, 2), "blue", 2, 0, 0, false);
 
-        assertThat(new Wire(Role.NODE).greet(ofPrevious).closed).isFalse();
-        assertThat(ofPrevious.objectionOf(node)).isNull();
-        assertThat(ofPrevious.objectionTo(Hello.of(node, 0))).isNull();
-    }
-
-    private static Hello beforeVersion06(Self self) {
-        byte[] frame = new Hello(Hello.PROTOCOL, new Hello.Support(2, 2), self.clusterId(), self.nodeId(), 0, 0, false)
-                .toFrame();
-        return Hello.read(Arrays.copyOf(frame, frame.length - 1));
+        assertThat(new Wire(Role.NODE).greet(previous).closed).isFalse();
+        assertThat(previous.objectionTo(Hello.of(new Identity("blue", 1, 99), 0)))
+                .isNull();
     }
 
     @Example
@@ -217,10 +207,10 @@ class ServerConnectionTest implements AutoCloseable {
 
     @Example
     void anIncompatibleCallerIsToldWhy() {
-        Hello.Support newer = new Hello.Support(5, 4);
+        Hello.Support newer = new Hello.Support(6, 5);
 
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(newer, Hello.FORMAT, "", 0, 0, 0, false)))
-                .hasMessageContaining("protocol versions 1 to 2 and the caller 4 to 5");
+                .hasMessageContaining("protocol versions 2 to 2 and the caller 5 to 6");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, newer, "blue", 2, 0, 0, false)))
                 .hasMessageContaining("data format");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(Hello.of(new Identity("green", 2, 0), 0)))
@@ -229,7 +219,7 @@ class ServerConnectionTest implements AutoCloseable {
 
     @Example
     void aNewerCallerThatStillSupportsThisVersionIsWelcome() {
-        Hello.Support newer = new Hello.Support(2, 1);
+        Hello.Support newer = new Hello.Support(6, 2);
 
         assertThat(new Wire(Role.NODE).greet(new Hello(newer, newer, "blue", 2, 0, 0, false)).closed)
                 .isFalse();
@@ -360,19 +350,6 @@ class ServerConnectionTest implements AutoCloseable {
                     .as(verdict.name())
                     .isEqualTo(verdict == Bans.Verdict.CALLER_REMOVED);
         }
-    }
-
-    @Example
-    void aRemovedNodeOfVersion06MayStillLookForTheLeaderThatTellsItSo() {
-        server.onCall(Internal.FindLeader.class, Role.NODE, _ -> Futures.failed(ErrorCode.NOT_HERE, "handled"));
-        server.bans().follow(_ -> Bans.Verdict.CALLER_REMOVED);
-        Wire old =
-                new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, new Hello.Support(2, 2), "blue", 2, 0, 0, false));
-
-        old.deliver(Frames.call(1, new Internal.FindLeader()));
-
-        assertThat(old.lastRefusal()).isEqualTo(ErrorCode.NOT_HERE);
-        assertThat(old.refusalOf(put(1))).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     /** How many of the largest writes a new connection gets in before it is refused. */

@@ -76,7 +76,9 @@ public final class LogScenario {
             if (checkpoints && random.nextBoolean()) {
                 damageAndGoOn();
             }
-            wal.keepParityOnce(() -> ranges % 2 == 0);
+            if (ranges % 2 == 0) {
+                wal.keepParity();
+            }
             folder.cutPowerAfter(random.nextInt(300));
             maybeFailSync(40);
             loop.execute(() -> act(random.nextInt(500)));
