@@ -73,11 +73,14 @@ public interface Ranges {
 
     /**
      * Offers the directory's descriptor for the start key of one of this node's replicas (or the metadata group's).
-     * If that proves the replica removed or merged away, its data is deleted.
+     * If that proves the replica removed or merged away, it is given up. The id may also be a remnant's.
      *
-     * @param keepSplitOff whether keys beyond that descriptor may be in a range that still counts on this node
+     * @param unneeded the keys that are safe without this node, if any are. Only those are deleted
      */
-    void retireIfObsolete(long rangeId, RangeDescriptor current, boolean keepSplitOff);
+    void retireIfObsolete(long rangeId, RangeDescriptor current, @Nullable Span unneeded);
+
+    /** What this node keeps of replicas that it has given up, in case no other copy of those keys is left. */
+    List<Route> remnants();
 
     /** Throws away a follower's data, which is damaged, and has it copied again from the leader. */
     void discardData(long rangeId);

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public interface RepairPort {
 
     /**
-     * A replica whose range may have no majority.
+     * A replica whose range may have no majority, or a remnant of one.
      *
      * @param voters by the newest entry of its log
      * @param mayLead whether it has data that is not known to differ from the other replicas'
@@ -27,7 +27,7 @@ public interface RepairPort {
      * @param admitted whether it takes part. After a restart, that needs the word of a majority
      * @param sealedAt it has every version up to this timestamp
      */
-    record Remnant(
+    record ReplicaSeen(
             int node,
             RangeDescriptor range,
             List<Integer> voters,
@@ -82,7 +82,7 @@ public interface RepairPort {
     record Findings(
             int node,
             List<Span> served,
-            List<Remnant> remnants,
+            List<ReplicaSeen> remnants,
             List<Long> buried,
             List<Trace> traces,
             boolean leadsMetadata,
@@ -211,7 +211,10 @@ public interface RepairPort {
     /** Present if a site whose first range has this id was ever founded here. */
     CompletableFuture<Optional<Founded>> founded(long rangeId);
 
-    /** A site on a replica's own rows, without any that an earlier site added. None unless that replica is here, is sound and has all keys of the ranges. */
+    /**
+     * A site on a replica's own rows, without any that an earlier site added. None unless that replica is here, is sound and has all
+     * keys of the ranges. Its remnants stand in for it, but only for one range at a time.
+     */
     CompletableFuture<Optional<Site>> buildOn(long rangeId, List<RangeDescriptor> ranges);
 
     /** An empty site. The replicas in its way are deleted. */

@@ -5,23 +5,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
-import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.RangeChange;
+import io.stillframe.range.Ranges;
+import io.stillframe.range.ReplicaStatus;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,12 +62,100 @@ class ReshapedInRepairTest extends RepairFixture {
         stale.process().kill();
         stale.start();
         pass(15);
-        repair(new RepairRanges(lost, null, null, false, true, true, false));
 
-        List<Key> keys = cluster.contents().stream().map(Version::key).toList();
-        assertThat(keys).contains(key(49), key(60));
-        KnownIssue.expectedToFail(
-                "the right half", () -> assertThat(keys).as("the right half").contains(key(50)));
+        assertRepairLosesNothing();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itKeepsItAlthoughTheLeftHalfNeedsItsVote(boolean losesPowerAfterTheCopy) {
+        form(7);
+        place(key(40), 5, 6, 7);
+        cluster.set("replication.dead-after", "1h");
+        before = cluster.contents();
+        node(7).process().kill();
+        pass(10);
+        cluster.call(new Admin.SplitRanges(List.of(key(50))));
+        replaceOnlyInTheLeftHalf(6);
+        destroy(5, 6);
+        node(7).start();
+        assertThat(valueOf(key(40))).isNotEmpty();
+        if (losesPowerAfterTheCopy) {
+            node(7).cutPower();
+            node(7).start();
+        }
+        pass(15);
+
+        assertRepairLosesNothing();
+    }
+
+    @Test
+    void aNodeThatWasReplacedKeepsTheLastCopyOfTheWholeRange() {
+        form(7);
+        place(key(40), 5, 6, 7);
+        before = cluster.contents();
+        node(7).process().kill();
+        pass(10);
+        cluster.call(new Admin.MoveLease(key(40), 4));
+        pass(2);
+        assertThat(rangeAt(key(40)).replicas()).containsExactly(4, 5, 6);
+        destroy(4, 5, 6);
+        node(7).start();
+        pass(15);
+
+        assertRepairLosesNothing();
+    }
+
+    @Test
+    void aCopyOfTheMiddleLeavesBothSidesOfIt() {
+        missASplit(false);
+        cluster.call(new Admin.SplitRanges(List.of(key(53), key(56))));
+        moveOffTheLastNodes(key(53));
+        destroy(5, 6);
+        node(7).start();
+        cluster.call(new Admin.MoveLease(key(53), 7));
+
+        assertThat(node(7).ranges().remnants())
+                .map(remnant -> remnant.range().span())
+                .contains(new Span(key(50), key(53)), new Span(key(56), key(60)));
+        assertRepairLosesNothing();
+    }
+
+    @Test
+    void oneRemnantServesForTwoLostRangesAroundOneThatLives() {
+        missASplit(false);
+        cluster.call(new Admin.SplitRanges(List.of(key(53), key(56))));
+        moveOffTheLastNodes(key(53));
+        destroy(5, 6);
+        node(7).start();
+        pass(15);
+
+        assertThat(node(7).ranges().remnants())
+                .map(remnant -> remnant.range().span())
+                .contains(new Span(key(50), key(60)));
+        assertRepairLosesNothing();
+    }
+
+    @Test
+    void aLoggedWriteThatDependsOnTheOtherHalfIsKept() {
+        form(7);
+        place(key(40), 5, 6, 7);
+        Key left = Key.of(key(41) + "count");
+        Key right = Key.of(key(51) + "count");
+        cluster.await(() -> cluster.client.write(new Write(List.of(), List.of(new Step.Increment(left, 1)), false)));
+        Write both = new Write(List.of(), List.of(new Step.Increment(left, 1), new Step.Increment(right, 7)), false);
+        cluster.await(() -> cluster.client.write(both.withAnchor(left)));
+        pass(1);
+        node(7).process().kill();
+        pass(10);
+        cluster.call(new Admin.SplitRanges(List.of(key(50))));
+        moveOffTheLastNodes(key(40));
+        destroy(5, 6);
+        node(7).start();
+        pass(15);
+        repair(usual());
+
+        assertThat(valueOf(right)).isEqualTo("7");
     }
 
     @Test
@@ -73,9 +165,7 @@ class ReshapedInRepairTest extends RepairFixture {
         node(7).start();
         pass(10);
 
-        assertThat(cluster.await(node(7).ranges()::replicas))
-                .map(replica -> replica.route().range())
-                .noneMatch(range -> range.holdsKeys() && range.span().contains(key(50)));
+        assertHasNothingOf(key(50));
     }
 
     @Test
@@ -94,12 +184,10 @@ class ReshapedInRepairTest extends RepairFixture {
         pass(5);
         cluster.call(new Admin.MoveLease(key(50), 2));
         assertThat(rangeAt(key(50)).replicas()).doesNotContain(7);
-        assertThat(rangeAt(key(40)).learners()).contains(7);
-        pass(310);
+        assertThat(rangeAt(key(40)).replicas()).contains(7);
+        pass(10);
 
-        assertThat(cluster.await(node(7).ranges()::replicas))
-                .map(replica -> replica.route().range())
-                .noneMatch(range -> range.holdsKeys() && range.span().contains(key(50)));
+        assertHasNothingOf(key(50));
         simulator.network().heal();
         pass(30);
         cluster.call(new Admin.MoveLease(key(40), 7));
@@ -229,6 +317,25 @@ class ReshapedInRepairTest extends RepairFixture {
         cluster.call(new Admin.MoveLease(key, 1));
         pass(2);
         assertThat(rangeAt(key).replicas()).contains(1, 4).doesNotContain(7);
+    }
+
+    private void replaceOnlyInTheLeftHalf(int id) {
+        Ranges leader = node(5).ranges();
+        cluster.call(new Admin.MoveLease(key(40), 5));
+        long range = rangeAt(key(40)).id();
+        cluster.await(() -> leader.change(range, new RangeChange.AddReplica(4)));
+        pass(5);
+        cluster.await(() -> leader.change(range, new RangeChange.RemoveReplica(id, 3)));
+        cluster.call(new Admin.MoveLease(key(40), 4));
+        assertThat(rangeAt(key(40)).replicas()).containsExactly(4, 5, 7);
+    }
+
+    private void assertHasNothingOf(Key key) {
+        Stream<Route> replicas =
+                cluster.await(node(7).ranges()::replicas).stream().map(ReplicaStatus::route);
+        assertThat(Stream.concat(replicas, node(7).ranges().remnants().stream()))
+                .map(Route::range)
+                .noneMatch(range -> range.holdsKeys() && range.span().contains(key));
     }
 
     private void loseTheRightHalfButForAStaleNode(boolean leftIsMergedAway) {

@@ -33,7 +33,7 @@ class ReplayTest {
         restartAllWithSlow(FIRST);
 
         cluster.run(3_000);
-        nodes.forEach(node -> node.ranges.retireIfObsolete(frozen, merged, false));
+        nodes.forEach(node -> node.ranges.retireIfObsolete(frozen, merged, Span.ALL));
         cluster.run(REPLAY.toMillis());
 
         assertThat(cluster.get("n")).isEqualTo("left");
@@ -51,7 +51,7 @@ class ReplayTest {
         RepairPort.Findings found = cluster.await(
                 cluster.node(1).ranges.repairs().examine(List.of(Span.ALL.withStart(Key.of("t"))), List.of()));
 
-        assertThat(found.remnants()).singleElement().matches(RepairPort.Remnant::busy);
+        assertThat(found.remnants()).singleElement().matches(RepairPort.ReplicaSeen::busy);
         assertThat(found.highestRangeId()).isEqualTo(unborn);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.storage.Store;
 import java.nio.ByteBuffer;
@@ -109,7 +110,7 @@ class TombstoneTest {
         cluster.change(key, new RangeChange.RemoveReplica(from, 3));
         cluster.run(100);
         RangeDescriptor range = cluster.descriptor(key);
-        cluster.node(from).ranges.retireIfObsolete(range.id(), range, false);
+        cluster.node(from).ranges.retireIfObsolete(range.id(), range, Span.ALL);
         cluster.run(1000);
     }
 }

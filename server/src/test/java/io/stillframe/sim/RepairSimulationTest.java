@@ -16,6 +16,7 @@ class RepairSimulationTest {
                         "writes lost inside the window",
                         "transactions named",
                         "interruptions",
+                        "looks that found a remnant",
                         "chains that went on",
                         "nodes that heard of their removal");
     }

@@ -36,7 +36,11 @@ public final class Simulator {
         }
     }
 
+    /** For a choice that must leave the random numbers of other seeds as they are. */
+    public final long seed;
+
     public Simulator(long seed) {
+        this.seed = seed;
         random = new SplittableRandom(seed);
         network = new SimNetwork(this);
     }

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes new ranges on this node, from whatever it has: a survivor, a collection, both or neither. */
@@ -93,10 +94,32 @@ final class Builder {
         long id = order.ranges().getFirst().id();
         CompletableFuture<Founded> work = underWay.computeIfAbsent(
                 id,
-                _ -> here(port.founded(id))
-                        .thenCompose(earlier -> earlier.map(CompletableFuture::completedFuture)
-                                .orElseGet(() -> new Work(order).run())));
+                _ -> buildOnce(order)
+                        .thenCompose(_ -> Futures.all(order.ranges().stream()
+                                .map(range -> here(port.founded(range.id())))
+                                .toList()))
+                        .thenApply(parts -> parts.stream()
+                                .flatMap(Optional::stream)
+                                .reduce(Builder::together)
+                                .orElseThrow()));
         return work.whenComplete((_, _) -> underWay.remove(id, work));
+    }
+
+    private CompletableFuture<?> buildOnce(BuildRanges order) {
+        return here(port.founded(order.ranges().getFirst().id()))
+                .thenCompose(earlier -> earlier.isPresent() ? CompletableFuture.allOf() : new Work(order).run());
+    }
+
+    private static Founded together(Founded one, Founded other) {
+        return new Founded(
+                Math.max(one.historyFrom(), other.historyFrom()),
+                Math.min(one.exactThrough(), other.exactThrough()),
+                Math.max(one.openedAt(), other.openedAt()),
+                one.fromSurvivor() || other.fromSurvivor(),
+                one.fromBackup() || other.fromBackup(),
+                Stream.concat(one.traces().stream(), other.traces().stream()).toList(),
+                Stream.concat(one.unsettled().stream(), other.unsettled().stream())
+                        .toList());
     }
 
     private <T extends @Nullable Object> CompletableFuture<T> here(CompletableFuture<T> future) {
@@ -116,17 +139,29 @@ final class Builder {
             collection = location == null ? null : new OpenCollection(archives, location);
         }
 
-        CompletableFuture<Founded> run() {
+        CompletableFuture<Void> run() {
             RangeDescriptor survivor = order.survivor();
             CompletableFuture<Optional<Site>> site = survivor == null
                     ? completedFuture(Optional.empty())
                     : here(port.buildOn(survivor.id(), order.ranges()));
-            return site.thenCompose(found -> found.map(this::onSurvivor).orElseGet(this::anew))
+            return site.thenCompose(found -> found.isEmpty() && survivor != null && spans.size() > 1
+                            ? oneByOne()
+                            : found.map(this::onSurvivor).orElseGet(this::anew).thenRun(() -> {}))
                     .whenComplete((_, _) -> {
                         if (collection != null) {
                             collection.close();
                         }
                     });
+        }
+
+        /** The survivor may be in pieces. The first range comes last, since its record says that all are built. */
+        private CompletableFuture<Void> oneByOne() {
+            CompletableFuture<?> built = CompletableFuture.allOf();
+            for (RangeDescriptor range : order.ranges().reversed()) {
+                built = built.thenCompose(_ -> buildOnce(new BuildRanges(
+                        List.of(range), order.survivor(), order.supply(), order.oldestRetained(), order.past())));
+            }
+            return built.thenRun(() -> {});
         }
 
         private CompletableFuture<Founded> onSurvivor(Site site) {

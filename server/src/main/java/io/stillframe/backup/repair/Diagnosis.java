@@ -11,7 +11,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
-import io.stillframe.range.RepairPort.Remnant;
+import io.stillframe.range.RepairPort.ReplicaSeen;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,22 +32,22 @@ final class Diagnosis {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-    private static final Comparator<Remnant> BY_LOG =
-            Comparator.comparingLong(Remnant::lastTerm).thenComparingLong(Remnant::lastIndex);
+    private static final Comparator<ReplicaSeen> BY_LOG =
+            Comparator.comparingLong(ReplicaSeen::lastTerm).thenComparingLong(ReplicaSeen::lastIndex);
 
     /** Of two replicas that overlap, the one that knows more comes first. No two are equal. */
-    private static final Comparator<Remnant> NEWEST_FIRST = Comparator.<Remnant>comparingLong(
-                    remnant -> remnant.range().generation())
+    private static final Comparator<ReplicaSeen> NEWEST_FIRST = Comparator.<ReplicaSeen>comparingLong(
+                    replica -> replica.range().generation())
             .thenComparing(BY_LOG)
-            .thenComparingLong(Remnant::sealedAt)
-            .thenComparingInt(Remnant::node)
+            .thenComparingLong(ReplicaSeen::sealedAt)
+            .thenComparingInt(ReplicaSeen::node)
             .reversed();
 
     record ExamineReplicas(List<Span> spans, List<Long> rangeIds) implements Call<Findings> {}
 
     final List<Findings> findings;
     private final List<Integer> lost;
-    private final Map<Long, List<Remnant>> byRange;
+    private final Map<Long, List<ReplicaSeen>> byRange;
     private final Map<Integer, Set<Long>> buried = new HashMap<>();
 
     /** Nothing was asked about the keys that were served at first, so they must not pass for lost. */
@@ -60,7 +60,7 @@ final class Diagnosis {
         byRange = findings.stream()
                 .flatMap(node -> node.remnants().stream())
                 .sorted(NEWEST_FIRST)
-                .collect(Collectors.groupingBy(remnant -> remnant.range().id(), TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(replica -> replica.range().id(), TreeMap::new, Collectors.toList()));
         findings.forEach(node -> buried.put(node.node(), Set.copyOf(node.buried())));
     }
 
@@ -106,13 +106,13 @@ final class Diagnosis {
     List<Span> dead() {
         SpanSet rest = new SpanSet(unserved());
         List<Span> dead = new ArrayList<>();
-        for (Remnant remnant : ofKeys()) {
-            boolean lives = lives(remnant);
+        for (ReplicaSeen replica : ofKeys()) {
+            boolean lives = lives(replica);
             if (!lives) {
-                dead.addAll(rest.within(remnant.range().span()));
+                dead.addAll(rest.within(replica.range().span()));
             }
-            if (!lives || fellowsOf(remnant).getFirst().equals(remnant)) {
-                rest.remove(remnant.range().span());
+            if (!lives || fellowsOf(replica).getFirst().equals(replica)) {
+                rest.remove(replica.range().span());
             }
         }
         List<Span> joined = new ArrayList<>();
@@ -124,27 +124,27 @@ final class Diagnosis {
 
     /** Whether a range that an earlier repair founded has no leaseholder, while a dead replica still claims its keys. */
     boolean hasObstructedHeir() {
-        List<Remnant> all = ofKeys();
+        List<ReplicaSeen> all = ofKeys();
         return all.stream()
-                .filter(remnant -> !lives(remnant))
-                .map(Remnant::range)
+                .filter(replica -> !lives(replica))
+                .map(ReplicaSeen::range)
                 .anyMatch(dead -> all.stream()
-                        .map(Remnant::range)
+                        .map(ReplicaSeen::range)
                         .anyMatch(heir -> heir.generation() - dead.generation() >= RepairPlanner.GENERATION_LEAP
                                 && heir.span().overlaps(dead.span())));
     }
 
     /** The replicas of keys without a leaseholder, newest first. */
-    List<Remnant> ofKeys() {
+    List<ReplicaSeen> ofKeys() {
         return byRange.values().stream()
                 .flatMap(List::stream)
-                .filter(remnant -> remnant.range().holdsKeys())
+                .filter(replica -> replica.range().holdsKeys())
                 .sorted(NEWEST_FIRST)
                 .toList();
     }
 
     /** Newest first. */
-    List<Remnant> ofMetadata() {
+    List<ReplicaSeen> ofMetadata() {
         return byRange.getOrDefault(RangeDescriptor.META_ID, List.of());
     }
 
@@ -181,23 +181,23 @@ final class Diagnosis {
     }
 
     /** Whether the replica's range could elect a leader, or has yet to come to rest. */
-    boolean lives(Remnant remnant) {
-        List<Remnant> fellows = fellowsOf(remnant);
+    boolean lives(ReplicaSeen replica) {
+        List<ReplicaSeen> fellows = fellowsOf(replica);
         return fellows.stream().anyMatch(fellow -> fellow.busy() || couldWin(fellow))
                 && fellows.stream().noneMatch(this::isStillborn);
     }
 
     /** Whether it is damaged, and its range waits for the first copy of it, or has stalled with it. Such a range has a leader, but serves nothing. */
-    boolean isStillborn(Remnant remnant) {
-        return remnant.range().holdsKeys()
-                && remnant.mayLead()
-                && !remnant.sound()
-                && (remnant.voters().size() > 1 || remnant.stalled())
-                && fellowsOf(remnant).stream()
-                        .allMatch(fellow -> fellow.equals(remnant) || (fellow.lastIndex() == 0 && !fellow.busy()));
+    boolean isStillborn(ReplicaSeen replica) {
+        return replica.range().holdsKeys()
+                && replica.mayLead()
+                && !replica.sound()
+                && (replica.voters().size() > 1 || replica.stalled())
+                && fellowsOf(replica).stream()
+                        .allMatch(fellow -> fellow.equals(replica) || (fellow.lastIndex() == 0 && !fellow.busy()));
     }
 
-    private boolean couldWin(Remnant candidate) {
+    private boolean couldWin(ReplicaSeen candidate) {
         return candidate.mayLead()
                 && takesPart(candidate)
                 && 2
@@ -208,7 +208,7 @@ final class Diagnosis {
     }
 
     /** A node that has missed the range's birth votes without a replica, but one that has left the range does not. */
-    private boolean wouldVote(int voter, Remnant candidate) {
+    private boolean wouldVote(int voter, ReplicaSeen candidate) {
         return !lost.contains(voter)
                 && fellowsOf(candidate).stream()
                         .filter(fellow -> fellow.node() == voter)
@@ -219,13 +219,13 @@ final class Diagnosis {
     }
 
     /** A restarted replica asks the voters of its own log, or those of a newer descriptor that it hears of. */
-    private boolean takesPart(Remnant remnant) {
-        RangeDescriptor newest = fellowsOf(remnant).getFirst().range();
-        List<Integer> voters = newest.generation() > remnant.range().generation() ? newest.voters() : remnant.voters();
-        return remnant.admitted() || 2 * voters.stream().filter(lost::contains).count() < voters.size();
+    private boolean takesPart(ReplicaSeen replica) {
+        RangeDescriptor newest = fellowsOf(replica).getFirst().range();
+        List<Integer> voters = newest.generation() > replica.range().generation() ? newest.voters() : replica.voters();
+        return replica.admitted() || 2 * voters.stream().filter(lost::contains).count() < voters.size();
     }
 
-    private List<Remnant> fellowsOf(Remnant remnant) {
-        return requireNonNull(byRange.get(remnant.range().id()));
+    private List<ReplicaSeen> fellowsOf(ReplicaSeen replica) {
+        return requireNonNull(byRange.get(replica.range().id()));
     }
 }

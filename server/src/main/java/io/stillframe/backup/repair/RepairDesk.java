@@ -26,7 +26,7 @@ import io.stillframe.range.Ranges;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
-import io.stillframe.range.RepairPort.Remnant;
+import io.stillframe.range.RepairPort.ReplicaSeen;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.runtime.Futures;
@@ -241,7 +241,7 @@ public final class RepairDesk {
         if (diagnosis.hasMetadataLeader()) {
             return cluster.callLeader(new RepairLeader.AdvanceRepair(dryRun, loss, false));
         }
-        Optional<Remnant> survivor = metadataSurvivor(diagnosis);
+        Optional<ReplicaSeen> survivor = metadataSurvivor(diagnosis);
         boolean usesSchedules = request.from() == null && !request.withoutBackup();
         if (survivor.isEmpty() && usesSchedules) {
             return Futures.failed(
@@ -255,8 +255,8 @@ public final class RepairDesk {
                     List<String> notes = new ArrayList<>(supply.notes());
                     if (diagnosis.hasLostMetadata()) {
                         notes.add(
-                                survivor.map(remnant ->
-                                                "The metadata group is rebuilt from node " + remnant.node() + ".")
+                                survivor.map(replica ->
+                                                "The metadata group is rebuilt from node " + replica.node() + ".")
                                         .orElse(
                                                 "The metadata group starts again, without jobs and schedules. Create the schedules again."));
                         notes.add(
@@ -279,8 +279,8 @@ public final class RepairDesk {
                 });
     }
 
-    private static Optional<Remnant> metadataSurvivor(Diagnosis diagnosis) {
-        return diagnosis.ofMetadata().stream().filter(Remnant::sound).findFirst();
+    private static Optional<ReplicaSeen> metadataSurvivor(Diagnosis diagnosis) {
+        return diagnosis.ofMetadata().stream().filter(ReplicaSeen::sound).findFirst();
     }
 
     /**
@@ -288,19 +288,19 @@ public final class RepairDesk {
      * above the time, in case no node remembers the last one.
      */
     private CompletableFuture<?> refound(Loss loss, Diagnosis diagnosis) {
-        List<Remnant> all = diagnosis.ofMetadata();
+        List<ReplicaSeen> all = diagnosis.ofMetadata();
         int node = metadataSurvivor(diagnosis)
-                .map(Remnant::node)
+                .map(ReplicaSeen::node)
                 .orElse(loss.survivors().getFirst());
         long highest = all.stream()
                 .flatMapToLong(
-                        remnant -> LongStream.of(remnant.range().generation(), remnant.lastTerm(), remnant.lastIndex()))
+                        replica -> LongStream.of(replica.range().generation(), replica.lastTerm(), replica.lastIndex()))
                 .max()
                 .orElse(0);
         RefoundMetadata order = new RefoundMetadata(
                 all.stream()
-                        .filter(remnant -> remnant.node() == node)
-                        .mapToLong(remnant -> remnant.range().generation())
+                        .filter(replica -> replica.node() == node)
+                        .mapToLong(replica -> replica.range().generation())
                         .findFirst()
                         .orElse(0),
                 Math.max(
@@ -311,7 +311,7 @@ public final class RepairDesk {
                 loss.lost(),
                 diagnosis.fences(),
                 diagnosis.highest(Findings::gcThreshold),
-                metadataSurvivor(diagnosis).map(Remnant::sealedAt).orElse(0L));
+                metadataSurvivor(diagnosis).map(ReplicaSeen::sealedAt).orElse(0L));
         return cluster.call(node, order, CALL_TIMEOUT);
     }
 

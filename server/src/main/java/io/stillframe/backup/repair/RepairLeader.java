@@ -17,7 +17,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Timestamps;
-import io.stillframe.range.RepairPort.Remnant;
+import io.stillframe.range.RepairPort.ReplicaSeen;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
@@ -90,9 +90,9 @@ final class RepairLeader {
                 return completedFuture(awaitService(request, diagnosis));
             }
 
-            Optional<Remnant> restless = diagnosis.ofKeys().stream()
-                    .filter(remnant -> diagnosis.lives(remnant)
-                            && dead.stream().anyMatch(remnant.range().span()::overlaps))
+            Optional<ReplicaSeen> restless = diagnosis.ofKeys().stream()
+                    .filter(replica -> diagnosis.lives(replica)
+                            && dead.stream().anyMatch(replica.range().span()::overlaps))
                     .findFirst();
             if (restless.isPresent() && !request.dryRun()) {
                 return completedFuture(report(
@@ -122,13 +122,13 @@ final class RepairLeader {
         });
     }
 
-    private CompletableFuture<Boolean> areSound(List<Remnant> survivors) {
+    private CompletableFuture<Boolean> areSound(List<ReplicaSeen> survivors) {
         if (!term.cluster().hasReached(Release.V0_7_1)) {
             return completedFuture(true);
         }
         Map<Integer, List<Long>> byNode = survivors.stream()
                 .collect(Collectors.groupingBy(
-                        Remnant::node,
+                        ReplicaSeen::node,
                         TreeMap::new,
                         Collectors.mapping(survivor -> survivor.range().id(), Collectors.toList())));
         return Futures.all(byNode.entrySet().stream()
@@ -288,9 +288,9 @@ final class RepairLeader {
     private RepairReport awaitService(RepairRanges request, Diagnosis diagnosis) {
         List<RangeDescriptor> made =
                 rebuilds.all().stream().flatMap(row -> row.ranges().stream()).toList();
-        for (Remnant remnant : diagnosis.ofKeys()) {
-            RangeDescriptor old = remnant.range();
-            if (!request.dryRun() && !diagnosis.lives(remnant)) {
+        for (ReplicaSeen replica : diagnosis.ofKeys()) {
+            RangeDescriptor old = replica.range();
+            if (!request.dryRun() && !diagnosis.lives(replica)) {
                 made.stream()
                         .filter(range -> range.generation() > old.generation()
                                 && range.span().overlaps(old.span()))
@@ -298,7 +298,7 @@ final class RepairLeader {
                         .min(Comparator.naturalOrder())
                         .ifPresent(from -> term.cluster()
                                 .call(
-                                        remnant.node(),
+                                        replica.node(),
                                         new RepairDesk.RetireReplica(old, from),
                                         RepairDesk.CALL_TIMEOUT));
             }

@@ -7,7 +7,7 @@ import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.RepairPort.Founded;
-import io.stillframe.range.RepairPort.Remnant;
+import io.stillframe.range.RepairPort.ReplicaSeen;
 import io.stillframe.range.RepairPort.Trace;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +30,7 @@ final class RepairPlanner {
     static final long GENERATION_LEAP = 1_000_000;
 
     /** The spans that one node builds at once. */
-    private record Lot(@Nullable Remnant survivor, List<Span> spans) {
+    private record Lot(@Nullable ReplicaSeen survivor, List<Span> spans) {
         boolean isBare() {
             return survivor == null || !survivor.sound();
         }
@@ -44,18 +44,18 @@ final class RepairPlanner {
     /** {@code directory} has the hints that overlap the dead spans, in key order. */
     RepairPlanner(Diagnosis diagnosis, List<RangeDescriptor> directory) {
         this.diagnosis = diagnosis;
-        known = Stream.concat(directory.stream(), diagnosis.ofKeys().stream().map(Remnant::range))
+        known = Stream.concat(directory.stream(), diagnosis.ofKeys().stream().map(ReplicaSeen::range))
                 .toList();
         SpanSet rest = new SpanSet(diagnosis.dead());
         // Only its own node can stop a stillborn replica from leading, so that node builds its keys anew.
-        for (Remnant remnant : Stream.concat(
-                        diagnosis.ofKeys().stream().filter(Remnant::sound),
+        for (ReplicaSeen replica : Stream.concat(
+                        diagnosis.ofKeys().stream().filter(ReplicaSeen::sound),
                         diagnosis.ofKeys().stream().filter(diagnosis::isStillborn))
                 .toList()) {
-            List<Span> spans = rest.within(remnant.range().span());
+            List<Span> spans = rest.within(replica.range().span());
             if (!spans.isEmpty()) {
-                lots.add(new Lot(remnant, spans));
-                rest.remove(remnant.range().span());
+                lots.add(new Lot(replica, spans));
+                rest.remove(replica.range().span());
             }
         }
         for (Span bounds : Stream.concat(directory.stream().map(RangeDescriptor::span), Stream.of(Span.ALL))
@@ -73,8 +73,9 @@ final class RepairPlanner {
      * The survivors in which damage would show too late. The first copy of a new range finds any, and the backups then take
      * over. But other survivors are gone by then, and a lone node makes no copy.
      */
-    List<Remnant> worthReading(boolean aloneWithBackups) {
-        List<Remnant> sound = diagnosis.ofKeys().stream().filter(Remnant::sound).toList();
+    List<ReplicaSeen> worthReading(boolean aloneWithBackups) {
+        List<ReplicaSeen> sound =
+                diagnosis.ofKeys().stream().filter(ReplicaSeen::sound).toList();
         return lots.stream()
                 .filter(lot -> !lot.isBare())
                 .filter(lot -> aloneWithBackups
@@ -106,7 +107,7 @@ final class RepairPlanner {
                 known.stream().mapToLong(RangeDescriptor::generation).max().orElse(0) + GENERATION_LEAP;
         List<Rebuild> rows = new ArrayList<>();
         for (Lot lot : lots) {
-            Remnant survivor = lot.survivor();
+            ReplicaSeen survivor = lot.survivor();
             int builder =
                     survivor != null ? survivor.node() : builderFor(lot.spans().getFirst(), nodes);
             List<RangeDescriptor> ranges = new ArrayList<>();
@@ -157,8 +158,8 @@ final class RepairPlanner {
         return nodes.stream()
                 .map(Member::id)
                 .min(Comparator.<Integer, Boolean>comparing(node -> diagnosis.ofKeys().stream()
-                                .anyMatch(remnant -> remnant.node() == node
-                                        && remnant.range().span().overlaps(span)))
+                                .anyMatch(replica -> replica.node() == node
+                                        && replica.range().span().overlaps(span)))
                         .thenComparing(node -> added.getOrDefault(node, 0)))
                 .orElseThrow();
     }

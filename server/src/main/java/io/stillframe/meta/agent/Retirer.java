@@ -1,23 +1,30 @@
 package io.stillframe.meta.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.environment.Knob;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Holdings;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.ReplicaStatus;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds replicas that their ranges have left behind. Nobody tells a removed replica that it is gone, so the node
- * compares what it has with the directory. The range layer makes the final check before it deletes anything.
+ * compares what it has with the directory. It asks about its remnants likewise. The range layer makes the final check
+ * before it deletes anything.
  */
 final class Retirer {
     private static final Knob CHECKED_AT_ONCE = Knob.limit("replicas checked at once", 256);
@@ -62,7 +69,11 @@ final class Retirer {
                         || (listed != null && !listed.contains(route.range().id())))
                 .toList();
         checking = true;
-        ask(suspects).whenComplete((_, _) -> checking = false);
+        ask(leaderless
+                        ? Stream.concat(suspects.stream(), ranges.remnants().stream())
+                                .toList()
+                        : suspects)
+                .whenComplete((_, _) -> checking = false);
     }
 
     private CompletableFuture<Void> ask(List<Route> suspects) {
@@ -70,12 +81,23 @@ final class Retirer {
             return CompletableFuture.completedFuture(null);
         }
         int count = (int) Math.min(cluster.tuning().valueOf(CHECKED_AT_ONCE), suspects.size());
-        return cluster.callLeader(new Internal.CheckReplicas(cluster.nodeId(), suspects.subList(0, count)))
+        List<Route> asked = suspects.subList(0, count);
+        Map<Long, Span> spans =
+                asked.stream().map(Route::range).collect(Collectors.toMap(RangeDescriptor::id, RangeDescriptor::span));
+        return cluster.callLeader(new Internal.CheckReplicas(cluster.nodeId(), asked))
                 .thenCompose(newer -> {
-                    newer.ranges()
-                            .forEach(range -> ranges.retireIfObsolete(
-                                    range.replicaRangeId(), range.current(), range.keepSplitOff()));
+                    for (Internal.Newer range : newer.ranges()) {
+                        long id = range.replicaRangeId();
+                        ranges.retireIfObsolete(id, range.current(), unneededOf(requireNonNull(spans.get(id)), range));
+                    }
                     return ask(suspects.subList(count, suspects.size()));
                 });
+    }
+
+    private @Nullable Span unneededOf(Span held, Internal.Newer newer) {
+        if (newer.inDoubt() || newer.current().voters().contains(cluster.nodeId())) {
+            return null;
+        }
+        return newer.keepSplitOff() ? newer.current().span() : held;
     }
 }

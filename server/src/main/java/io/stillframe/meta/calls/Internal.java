@@ -200,9 +200,10 @@ public final class Internal {
     /**
      * The descriptor that has overtaken a replica.
      *
-     * @param keepSplitOff whether the replica has keys beyond that range whose own range may still count on the node
+     * @param keepSplitOff whether the replica has keys beyond that range whose own range may still count on the node, or is in doubt
+     * @param inDoubt whether most of that range's voters have been silent since the node returned. Release 0.7.1 does not say
      */
-    public record Newer(long replicaRangeId, RangeDescriptor current, boolean keepSplitOff) {}
+    public record Newer(long replicaRangeId, RangeDescriptor current, boolean keepSplitOff, boolean inDoubt) {}
 
     /** One step of a split, merge or move. A late copy could undo what an operator has asked for since. */
     public record ChangeRange(long rangeId, RangeChange change) implements Directive<Routes> {

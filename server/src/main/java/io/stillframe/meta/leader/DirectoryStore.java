@@ -22,7 +22,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,8 +130,17 @@ public final class DirectoryStore {
         }
     }
 
-    /** For each replica, the descriptor that has overtaken it, if there is one. */
-    Internal.NewerRanges newerThan(int node, List<Route> replicas) {
+    /**
+     * For each replica, the descriptor that has overtaken it, if there is one.
+     *
+     * @param hasOutlived whether a voter has shown itself since the node returned
+     */
+    Internal.NewerRanges newerThan(int node, List<Route> replicas, IntPredicate hasOutlived) {
+        Predicate<DirectoryEntry> inDoubt =
+                range -> 2 * range.voters().stream().filter(hasOutlived::test).count()
+                        <= range.voters().size();
+        Predicate<DirectoryEntry> mayNeedNode =
+                inDoubt.or(range -> range.voters().contains(node));
         List<Internal.Newer> newer = new ArrayList<>();
         for (Route replica : replicas) {
             RangeDescriptor range = replica.range();
@@ -137,18 +148,22 @@ public final class DirectoryStore {
             DirectoryEntry current =
                     sameId != null ? sameId : directory.at(range.span().start());
             if (current != null && current.range().generation() > range.generation()) {
-                newer.add(new Internal.Newer(range.id(), current.range(), mayCountOn(node, current, range.span())));
+                newer.add(new Internal.Newer(
+                        range.id(),
+                        current.range(),
+                        isAnyAfter(current, range.span(), mayNeedNode),
+                        inDoubt.test(current)));
             }
         }
         return new Internal.NewerRanges(newer);
     }
 
-    /** Whether any of the span after the first range is in a range that is unknown, or has the node as a voter. */
-    private boolean mayCountOn(int node, DirectoryEntry first, Span span) {
+    /** Whether any of the span after the first range is in a range that is unknown, or is such a range. */
+    private boolean isAnyAfter(DirectoryEntry first, Span span, Predicate<DirectoryEntry> such) {
         DirectoryEntry last = first;
         while (last.span().endsBefore(span)) {
             last = directory.at(last.span().end());
-            if (last == null || last.voters().contains(node)) {
+            if (last == null || such.test(last)) {
                 return true;
             }
         }

@@ -101,7 +101,12 @@ public final class LeaderCalls {
     public void register() {
         users.register();
         leader.handle(Internal.Report.class, report -> claims.check(report).thenApply(_ -> hear(report)));
-        answer(Internal.CheckReplicas.class, call -> leader.catalog.newerThan(call.node(), call.replicas()));
+        answer(
+                Internal.CheckReplicas.class,
+                call -> leader.catalog.newerThan(
+                        call.node(),
+                        call.replicas(),
+                        voter -> leader.members.isHeardSinceReturnOf(call.node(), voter)));
         leader.handle(
                 Internal.TakeRangeId.class, _ -> leader.catalog.newRangeId().thenApply(Internal.RangeId::new));
         answer(Locate.class, this::locate);

@@ -46,7 +46,8 @@ final class Members {
     /** How long this leader had listened for reports in this term, as of {@link #reviewedNanos}. */
     private long listenedNanos;
 
-    private record Heard(long lastNanos, long listenedNanos, Internal.NodeFigures figures) {}
+    /** {@code sinceNanos} is when the present run of reports began. */
+    private record Heard(long sinceNanos, long lastNanos, long listenedNanos, Internal.NodeFigures figures) {}
 
     Members(Rows rows, Loop loop) {
         this.rows = rows;
@@ -85,7 +86,7 @@ final class Members {
         }
         int id = byId.lastKey() + 1;
         settleAt(new Member(id, request.token(), request.address(), request.zone(), NodeStatus.State.ACTIVE, 0));
-        heard.put(id, new Heard(loop.nanoTime(), listenedNanos(), Internal.NodeFigures.NONE));
+        heard.put(id, new Heard(loop.nanoTime(), loop.nanoTime(), listenedNanos(), Internal.NodeFigures.NONE));
         return get(id);
     }
 
@@ -107,7 +108,16 @@ final class Members {
         } else if (known.dead()) {
             save(known.withDead(false));
         }
-        heard.put(known.id(), new Heard(loop.nanoTime(), listenedNanos(), report.figures()));
+        Heard last = heard.get(known.id());
+        long sinceNanos = last != null && isLive(known.id()) ? last.sinceNanos() : loop.nanoTime();
+        heard.put(known.id(), new Heard(sinceNanos, loop.nanoTime(), listenedNanos(), report.figures()));
+    }
+
+    /** A node that was lost just before another returned still counts as live for some seconds. */
+    boolean isHeardSinceReturnOf(int returned, int id) {
+        Heard of = heard.get(returned);
+        Heard last = heard.get(id);
+        return of != null && last != null && isLive(returned) && isLive(id) && last.lastNanos() - of.sinceNanos() >= 0;
     }
 
     void setState(int id, NodeStatus.State state) {

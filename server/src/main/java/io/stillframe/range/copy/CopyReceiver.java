@@ -29,6 +29,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.Lifecycle;
+import io.stillframe.range.reshape.Remnants;
 import io.stillframe.range.state.LogPosition;
 import io.stillframe.range.state.MergeRole;
 import io.stillframe.range.state.RangeState;
@@ -117,6 +118,7 @@ public final class CopyReceiver {
     private final Flusher flusher;
     private final Executor background;
     private final Lifecycle lifecycle;
+    private final Remnants remnants;
     private final MemoryBudget budget;
     private final Map<Long, Copy> copies = new LinkedHashMap<>();
     private volatile long sendersBytesPerSecond = ByteRate.UNLIMITED;
@@ -131,7 +133,8 @@ public final class CopyReceiver {
             Stalls stalls,
             Flusher flusher,
             Executor background,
-            Lifecycle lifecycle) {
+            Lifecycle lifecycle,
+            Remnants remnants) {
         this.node = services.node();
         this.replicas = replicas;
         this.store = store;
@@ -146,6 +149,7 @@ public final class CopyReceiver {
         this.flusher = flusher;
         this.background = background;
         this.lifecycle = lifecycle;
+        this.remnants = remnants;
         this.pace = new CopyPace(node.loop(), CopySender.LEAST_BYTES_PER_SECOND);
         MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
         this.budget = all.branch("received", all.limitBytes() / 3);
@@ -200,7 +204,7 @@ public final class CopyReceiver {
             return false;
         }
         LOG.warn("Range {} is damaged here or has no room to catch up, and will be copied again", existing.id);
-        lifecycle.discard(existing);
+        lifecycle.discard(existing, offered.shape().descriptor());
         return existing.hasData();
     }
 
@@ -223,12 +227,31 @@ public final class CopyReceiver {
             // The leader will probe again, and send its log if that reaches back far enough.
             return Verdict.REFUSED;
         }
-        boolean acceptable = range.hasMember(node.id())
-                && hasRoomFor(range)
-                && range.generation() > tombstone.generation()
-                && (existing == null ? vouching.mayTakeNewReplicas() : mayReplace(existing, offered))
+        if (!range.hasMember(node.id()) || range.generation() <= tombstone.generation() || !outdatesRemnants(range)) {
+            return Verdict.REFUSED;
+        }
+        if (!hasRoomFor(range)) {
+            starveRemnants(range);
+            return Verdict.REFUSED;
+        }
+        boolean acceptable = (existing == null ? vouching.mayTakeNewReplicas() : mayReplace(existing, offered))
                 && copies.values().stream().filter(copy -> !copy.hasAllParts).count() < node.valueOf(RECEIVING_MAX);
-        return acceptable && mayClear(range) ? Verdict.SEND_NEXT : Verdict.REFUSED;
+        return acceptable && makeWayFor(range) ? Verdict.SEND_NEXT : Verdict.REFUSED;
+    }
+
+    /** Remnants give way like starved replicas, since the copy may have room only in their place. */
+    private void starveRemnants(RangeDescriptor range) {
+        List<Replica> inTheWay = remnants.table.overlapping(range);
+        inTheWay.forEach(starvation::onTurnedAway);
+        inTheWay.stream().filter(starvation::isDue).findFirst().ifPresent(remnant -> {
+            starvation.onDiscarded(remnant);
+            remnants.erase(range.span());
+        });
+    }
+
+    private boolean outdatesRemnants(RangeDescriptor range) {
+        return remnants.table.overlapping(range).stream()
+                .allMatch(remnant -> remnant.isQuiet() && remnant.shape().generation() < range.generation());
     }
 
     private boolean hasRoomFor(RangeDescriptor range) {
@@ -274,24 +297,27 @@ public final class CopyReceiver {
     }
 
     /**
-     * Whether every other replica in the way has been merged away, and is not needed here for that merge. A learner can
-     * also wait for one that may have the last copy of other keys.
+     * Whether the copy replaces all that it would erase. Every other replica in the way must have been merged away, and not be
+     * needed here for that merge. Keys beyond the copy first become a remnant, and the leader then offers again.
      */
-    private boolean mayClear(RangeDescriptor range) {
-        boolean votes = range.voters().contains(node.id());
-        if (votes) {
-            lifecycle.makeWayFor(range);
-        }
-        boolean clear = votes || !lifecycle.keepsKeysBeyond(range);
+    private boolean makeWayFor(RangeDescriptor range) {
+        boolean clear = true;
         for (Replica other : replicas.overlapping(range)) {
             boolean awaited = lifecycle.isAwaitedByLeft(other)
                     && other.start.equals(range.span().start());
-            boolean spared = !votes && Lifecycle.hasKeysBeyond(range, other);
-            if (!lifecycle.hasTakenIn(range, other) || !other.isQuiet() || awaited || spared) {
+            if (!lifecycle.hasTakenIn(range, other) || !other.isQuiet() || awaited) {
                 // If it has been removed from its range, asking its leader is how it finds out.
                 other.raft.doubtLeader();
                 clear = false;
+            } else if (Remnants.wouldSpare(other, range.span())) {
+                lifecycle.giveUpFor(range, other);
+                clear = false;
             }
+        }
+        Replica existing = replicas.get(range.id());
+        if (existing != null && Remnants.wouldSpare(existing, range.span())) {
+            lifecycle.discard(existing, range);
+            return false;
         }
         return clear;
     }

@@ -13,10 +13,12 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.LeaseShedder;
+import io.stillframe.range.reshape.Remnants;
 import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ public final class Mending {
 
     private final LocalNode node;
     private final ReplicaTable replicas;
+    private final Remnants remnants;
     private final Store store;
     private final ReplicaScheduler scheduler;
     private final DamageWatch damage;
@@ -56,6 +59,7 @@ public final class Mending {
     public Mending(
             LocalNode node,
             ReplicaTable replicas,
+            Remnants remnants,
             Store store,
             ReplicaScheduler scheduler,
             DamageWatch damage,
@@ -66,6 +70,7 @@ public final class Mending {
             Executor background) {
         this.node = node;
         this.replicas = replicas;
+        this.remnants = remnants;
         this.store = store;
         this.scheduler = scheduler;
         this.damage = damage;
@@ -117,7 +122,8 @@ public final class Mending {
     private void examine(boolean urgent) {
         examining = true;
         Map<Replica, RangeShape> shapes = new LinkedHashMap<>();
-        replicas.inKeyOrder().stream()
+        Stream.concat(replicas.inKeyOrder().stream(), remnants.table.inKeyOrder().stream())
+                .sorted(Comparator.comparing(replica -> replica.start))
                 .filter(Replica::hasData)
                 .forEach(replica -> shapes.put(replica, replica.shape()));
         List<Span> spans = shapes.values().stream().map(RangeShape::span).toList();

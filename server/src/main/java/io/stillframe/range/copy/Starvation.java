@@ -37,7 +37,9 @@ public final class Starvation {
     /** Those that should give their data up, as soon as their leaders can spare them. */
     List<Replica> due() {
         spells.values().removeIf(spell -> loop.nanoTime() - spell.lastNanos() > PAUSE_NANOS);
-        return spells.keySet().stream().filter(this::isDue).toList();
+        return spells.keySet().stream()
+                .filter(replica -> !replica.shape().isRemnant() && isDue(replica))
+                .toList();
     }
 
     boolean isDue(Replica replica) {

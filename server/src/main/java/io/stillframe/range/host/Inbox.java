@@ -268,7 +268,9 @@ final class Inbox {
         if (theirs.id() == ours.id() && theirs.generation() < ours.generation()) {
             messenger.send(from, new PeerMessage.Obsolete(ours.id(), ours));
         } else {
-            lifecycle.retireIfObsolete(replica, theirs, true);
+            // Any other peer may be hollow, or all that is left of its range.
+            boolean lives = theirs.id() == ours.id() && from == replica.raft.leader();
+            lifecycle.retireIfObsolete(replica, theirs, lives ? theirs.span() : null);
         }
     }
 

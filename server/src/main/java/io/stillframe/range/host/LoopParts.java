@@ -19,6 +19,7 @@ import io.stillframe.range.apply.LargeWrites;
 import io.stillframe.range.apply.LogHolds;
 import io.stillframe.range.apply.Parcels;
 import io.stillframe.range.apply.StoreWriter;
+import io.stillframe.range.apply.TailReplay;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.compare.Comparisons;
 import io.stillframe.range.compare.Quarantine;
@@ -48,6 +49,7 @@ import io.stillframe.range.reshape.LeaseShedder;
 import io.stillframe.range.reshape.Lifecycle;
 import io.stillframe.range.reshape.Merges;
 import io.stillframe.range.reshape.RangeChanger;
+import io.stillframe.range.reshape.Remnants;
 import io.stillframe.range.reshape.Tombstones;
 import io.stillframe.range.serve.Confirmations;
 import io.stillframe.range.serve.EarlyReads;
@@ -81,6 +83,7 @@ final class LoopParts implements Replica.Events {
     final Parcels parcels;
     final ApplyMeter applyMeter;
     final PerLoop<Applier> appliers;
+    final Remnants remnants;
     final Lifecycle lifecycle;
     final LeaseShedder leaseShedder;
     final Comparisons comparisons;
@@ -133,7 +136,9 @@ final class LoopParts implements Replica.Events {
         EarlyProbes earlyProbes = new EarlyProbes(loop);
         merges = new Merges(node, messenger, clock);
         tombstones = new Tombstones(replicas, wal, writer, scheduler, flusher);
-        lifecycle = new Lifecycle(services, this, replicas, writer, merges, tombstones, earlyProbes);
+        TailReplay tails = new TailReplay(node, shared.store, shared.background, shared.damage);
+        remnants = new Remnants(services, writer, tails, tombstones);
+        lifecycle = new Lifecycle(services, this, replicas, writer, merges, tombstones, earlyProbes, remnants);
         ColdKeys coldKeys = new ColdKeys(node, shared.store);
         applyMeter = new ApplyMeter(clock::now);
         LargeWrites largeWrites = new LargeWrites(environment);
@@ -175,7 +180,7 @@ final class LoopParts implements Replica.Events {
                 comparisons,
                 () -> config.hasReached(Release.V0_7_1));
         Workshop shop = new Workshop(
-                node, replicas, shared.store, writer, shared.background, shared.damage, flusher, lifecycle, clock);
+                node, replicas, remnants, shared.store, writer, tails, shared.damage, flusher, lifecycle, clock);
         Stalls stalls =
                 new Stalls(services, replicas, shared.room, shop::readThrough, () -> config.hasReached(Release.V0_7_1));
         Starvation starvation = new Starvation(loop);
@@ -189,10 +194,12 @@ final class LoopParts implements Replica.Events {
                 stalls,
                 flusher,
                 shared.background,
-                lifecycle);
+                lifecycle,
+                remnants);
         mending = new Mending(
                 node,
                 replicas,
+                remnants,
                 shared.store,
                 scheduler,
                 shared.damage,

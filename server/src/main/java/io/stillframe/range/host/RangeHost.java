@@ -10,6 +10,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.Activity;
@@ -316,13 +317,26 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     @Override
-    public void retireIfObsolete(long rangeId, RangeDescriptor current, boolean keepSplitOff) {
-        withReplica(rangeId, replica -> parts.lifecycle.retireIfObsolete(replica, current, keepSplitOff));
+    public void retireIfObsolete(long rangeId, RangeDescriptor current, @Nullable Span unneeded) {
+        node.loop().execute(() -> {
+            Replica remnant = parts.remnants.table.get(rangeId);
+            if (remnant != null && unneeded != null && !scheduler.isStopped()) {
+                parts.remnants.erase(unneeded.intersect(remnant.shape().span()));
+            }
+        });
+        withReplica(rangeId, replica -> parts.lifecycle.retireIfObsolete(replica, current, unneeded));
+    }
+
+    @Override
+    public List<Route> remnants() {
+        return parts.remnants.table.inKeyOrder().stream()
+                .map(remnant -> remnant.view().route())
+                .toList();
     }
 
     @Override
     public void discardData(long rangeId) {
-        withReplica(rangeId, parts.lifecycle::discard);
+        withReplica(rangeId, replica -> parts.lifecycle.discard(replica, replica.descriptor()));
     }
 
     @Override

@@ -32,7 +32,6 @@ public final class Probation {
     private final boolean blankLog;
     private @Nullable RangeDescriptor newer;
     private boolean leaderConfirmed;
-    private boolean outdated;
     private boolean over;
 
     Probation(Vouching node, long rangeId, Raft raft, boolean inDoubt, boolean blankLog) {
@@ -63,15 +62,6 @@ public final class Probation {
             newer = heard;
             heard.voters().forEach(node::track);
         }
-    }
-
-    /** Its range has left it behind, and it stays only for its data. It may never be let in, so the node does not wait for it. */
-    public void onOutdated() {
-        outdated = true;
-    }
-
-    boolean holdsUpNode() {
-        return !over && !outdated;
     }
 
     /** Whether to ask a leader to confirm that it holds its lease without this replica. */
@@ -106,9 +96,6 @@ public final class Probation {
 
     /** The voters without whose word this replica stays out, or else without whose votes it cannot help elect. */
     List<Integer> blockers() {
-        if (outdated) {
-            return List.of();
-        }
         if (!isOver()) {
             return inDoubt ? awaited() : List.of();
         }

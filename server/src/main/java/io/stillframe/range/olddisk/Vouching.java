@@ -47,7 +47,7 @@ public final class Vouching {
     /** Whether the disk may be old, and some replica has yet to be let in or to catch up. */
     private boolean diskInDoubt;
 
-    /** Whether every replica but the outdated ones has been let in, at some time since the node started. */
+    /** Whether every replica has been let in, at some time since the node started. */
     private boolean allLetIn;
 
     /** Whether the replicas have settled, and {@link #onSettled} has yet to run. */
@@ -97,6 +97,11 @@ public final class Vouching {
         return probation;
     }
 
+    /** For what must never take part. The node does not wait for it. */
+    public Probation forEver(long rangeId, Raft raft) {
+        return new Probation(this, rangeId, raft, false, true);
+    }
+
     public void onReplicaGone(long rangeId) {
         replicas.remove(rangeId);
         unsettled.remove(rangeId);
@@ -126,7 +131,7 @@ public final class Vouching {
         unsettled.values().removeIf(Probation::isSettled);
         boolean awaitsBirths = unborn.awaitsBirths();
         if (diskInDoubt || !allLetIn) {
-            allLetIn |= unsettled.values().stream().noneMatch(Probation::holdsUpNode);
+            allLetIn |= unsettled.values().stream().allMatch(Probation::isOver);
             if (unsettled.isEmpty() && !(diskInDoubt && awaitsBirths)) {
                 diskInDoubt = false;
                 settlementDue = true;

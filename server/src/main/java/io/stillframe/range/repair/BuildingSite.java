@@ -72,7 +72,7 @@ final class BuildingSite implements RepairPort.Site {
     }
 
     static CompletableFuture<RepairPort.Site> on(Workshop shop, Replica source, List<RangeDescriptor> ranges) {
-        return shop.read(() -> new Remains(shop.store(), source.id)).thenCompose(remains -> {
+        return shop.tails().remainsOf(source).thenCompose(remains -> {
             SpilledTail spilled = new SpilledTail(shop, source, remains, key -> holds(ranges, key));
             return spilled.replay()
                     .thenApply(_ -> new BuildingSite(shop, ranges, new Survivor(source, remains, spilled)));
@@ -233,7 +233,11 @@ final class BuildingSite implements RepairPort.Site {
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE, "node " + shop.node().id() + " does not know cluster time yet");
         }
-        long logged = survivor == null ? 0 : survivor.replica().log.lastTimestamp();
+        long logged = survivor == null
+                ? 0
+                : Math.max(
+                        survivor.replica().log.lastTimestamp(),
+                        survivor.remains().replayed().timestamp());
         // The period of loss lies between the two, and feeds are told of it only if it is not empty.
         long openedAt = Math.max(shop.clock().stamp(), Math.max(logged, saved.through()) + 2);
         long historyFrom = survivor == null && saved.through() == 0 ? openedAt : saved.historyFrom();

@@ -15,6 +15,7 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.state.Heirs;
 import io.stillframe.range.state.LogPosition;
 import io.stillframe.range.state.MetaRows;
+import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.Remains;
 import io.stillframe.range.state.Trust;
@@ -39,11 +40,13 @@ public final class LocalRepairs implements RepairPort {
 
     private final Workshop shop;
     private final ReplicaTable replicas;
+    private final ReplicaTable remnants;
     private final ReadThroughs readThroughs;
 
     public LocalRepairs(Workshop shop) {
         this.shop = shop;
         this.replicas = shop.replicas();
+        this.remnants = shop.remnants().table;
         this.readThroughs = new ReadThroughs(shop);
     }
 
@@ -59,7 +62,7 @@ public final class LocalRepairs implements RepairPort {
                 }
             }
             boolean replaying = replicas.replay.isUnderWay();
-            List<Remnant> remnants = replicas.all().stream()
+            List<ReplicaSeen> seen = replicasAndRemnants()
                     .filter(replica -> !replica.descriptor().holdsKeys()
                             || spans.stream().anyMatch(replica.shape().span()::overlaps))
                     .map(replica -> describe(replica, replaying))
@@ -67,7 +70,7 @@ public final class LocalRepairs implements RepairPort {
             long highestRange = replicas.all().stream()
                     .mapToLong(replica -> replica.id)
                     .reduce(Math.max(shop.writer().highestBuriedId(), replicas.replay.highestUnbornId()), Math::max);
-            List<FenceSeen> fences = replicas.all().stream()
+            List<FenceSeen> fences = replicasAndRemnants()
                     .flatMap(replica -> Heirs.fencesIn(replica.shape()))
                     .distinct()
                     .toList();
@@ -76,7 +79,7 @@ public final class LocalRepairs implements RepairPort {
             return shop.askWriter(stored -> new Findings(
                     shop.node().id(),
                     served,
-                    remnants,
+                    seen,
                     rangeIds.stream()
                             .filter(id -> stored.tombstone(id).exists())
                             .toList(),
@@ -92,19 +95,24 @@ public final class LocalRepairs implements RepairPort {
         });
     }
 
+    private Stream<Replica> replicasAndRemnants() {
+        return Stream.concat(replicas.all().stream(), remnants.all().stream());
+    }
+
     /** No replica is at rest while its node is replaying, since another may be about to take it in. */
-    private Remnant describe(Replica replica, boolean replaying) {
-        long last = replica.log.lastIndex();
-        return new Remnant(
+    private ReplicaSeen describe(Replica replica, boolean replaying) {
+        boolean isRemnant = replica.shape().isRemnant();
+        long last = isRemnant ? replica.state().tailEnd().index() : replica.log.lastIndex();
+        return new ReplicaSeen(
                 shop.node().id(),
                 replica.descriptor(),
                 replica.raft.members().voters(),
-                replica.hasData() && !replica.trust().isUnfit() && !replica.isStranded(),
+                replica.hasData() && !replica.trust().isUnfit() && !replica.isStranded() && !isRemnant,
                 isSound(replica),
                 replica.isStalled(),
                 replaying || replica.raft.leadership() != null || !replica.isQuiet(),
                 replica.probation.isOver(),
-                replica.log.termAt(last),
+                isRemnant ? replica.state().tailEnd().term() : replica.log.termAt(last),
                 last,
                 replica.view().sealedAt());
     }
@@ -121,7 +129,7 @@ public final class LocalRepairs implements RepairPort {
         return shop.onLoop(() -> {
             boolean allSound = true;
             for (long id : rangeIds) {
-                Replica replica = replicas.get(id);
+                Replica replica = (RangeShape.isRemnant(id) ? remnants : replicas).get(id);
                 allSound &= replica != null && readThroughs.foundSound(replica);
             }
             return completedFuture(allSound);
@@ -181,11 +189,20 @@ public final class LocalRepairs implements RepairPort {
     @Override
     public CompletableFuture<Optional<Site>> buildOn(long rangeId, List<RangeDescriptor> ranges) {
         return shop.onLoop(() -> {
-            Replica source = replicas.get(rangeId);
+            Span first = ranges.getFirst().span();
+            // The survivor may have become a remnant since the plan was made, and a remnant may have been divided.
+            List<Replica> kept = remnants.overlapping(first);
+            kept.forEach(shop::requireQuiet);
+            Replica source = kept.isEmpty() ? replicas.get(rangeId) : kept.getFirst();
             if (source == null
                     || !isSound(source)
-                    || !ranges.stream().allMatch(range -> source.shape().span().contains(range.span()))) {
+                    || !ranges.stream().allMatch(range -> source.shape().span().contains(range.span()))
+                    || (source.shape().isRemnant() && ranges.size() > 1)) {
                 return completedFuture(Optional.empty());
+            }
+            if (source.shape().isRemnant() && !source.shape().span().equals(first)) {
+                shop.remnants().divide(source, first);
+                return shop.write(_ -> {}).thenCompose(_ -> buildOn(rangeId, ranges));
             }
             return holding(
                     source,
@@ -210,6 +227,7 @@ public final class LocalRepairs implements RepairPort {
                     .filter(replica -> !isSound(replica) && replica.raft.leadership() != null)
                     .forEach(replica -> replica.raft.resign());
             inTheWay.forEach(shop::requireQuiet);
+            ranges.forEach(range -> remnants.overlapping(range).forEach(shop::requireQuiet));
             for (RangeDescriptor range : ranges) {
                 replicas.overlapping(range)
                         .forEach(replica ->
@@ -261,9 +279,10 @@ public final class LocalRepairs implements RepairPort {
     private CompletableFuture<List<Version>> loggedRows(Replica group) {
         return !group.hasData()
                 ? shop.askWriter(_ -> List.<Version>of())
-                : shop.read(() -> new Remains(shop.store(), group.id))
-                        .thenCompose(remains -> shop.replay(group, remains, CompletableFuture::allOf)
-                                .thenApply(_ -> remains.tailVersions()));
+                : shop.tails()
+                        .remainsOf(group)
+                        .thenCompose(remains -> shop.tails().run(group, remains, () -> completedFuture(true)))
+                        .thenApply(Remains::tailVersions);
     }
 
     private List<Version> amended(List<Version> tail, Function<SortedMap<String, byte[]>, Map<String, byte[]>> amend) {

@@ -30,9 +30,6 @@ final class SpilledTail {
     private static final Knob IN_MEMORY = Knob.limit("bytes of a log's tail in memory", 8 << 20);
     private static final PageLimits STEP = new PageLimits(1 << 20, 8 << 10);
 
-    /** A tail that could not be taken out again stays in memory, up to this part of the heap. Several may be there at once. */
-    private static final int HEAP_DIVISOR = 16;
-
     private final Workshop shop;
     private final Replica replica;
     private final Span span;
@@ -56,7 +53,8 @@ final class SpilledTail {
 
     /** Afterwards the versions are either all in the remains, or all in the store. */
     CompletableFuture<Void> replay() {
-        return shop.replay(replica, remains, this::makeRoom)
+        return shop.tails()
+                .run(replica, remains, () -> makeRoom().thenApply(_ -> true))
                 .thenCompose(_ -> stored ? spill() : CompletableFuture.allOf());
     }
 
@@ -65,8 +63,8 @@ final class SpilledTail {
                 && (stored || Retraction.isPossible(remains, shop.store().gcThreshold()))) {
             return spill();
         }
-        if (remains.tailBytes()
-                > Math.max(IN_MEMORY.most(), shop.node().environment().memory().heapBytes() / HEAP_DIVISOR)) {
+        // A tail that could not be taken out again stays in memory.
+        if (remains.tailBytes() > shop.tails().heapBytesMax()) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "the replica of range %d is older than the retained history, and the writes in its log do not fit in memory. Start that node with a larger heap"

@@ -9,26 +9,24 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
-import io.stillframe.raft.Entry;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.StoreWriter;
+import io.stillframe.range.apply.TailReplay;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.Lifecycle;
+import io.stillframe.range.reshape.Remnants;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
-import io.stillframe.range.state.Remains;
 import io.stillframe.range.state.Trust;
-import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,15 +36,15 @@ import org.jspecify.annotations.Nullable;
 public record Workshop(
         LocalNode node,
         ReplicaTable replicas,
+        Remnants remnants,
         Store store,
         StoreWriter writer,
-        Executor background,
+        TailReplay tails,
         DamageWatch damage,
         Flusher flusher,
         Lifecycle lifecycle,
         ClusterClock clock) {
 
-    private static final int REPLAY_BYTES = 1 << 20;
     private static final PageLimits READ_STEP = new PageLimits(1 << 20, 8 << 10);
 
     <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> action) {
@@ -54,7 +52,7 @@ public record Workshop(
     }
 
     <T> CompletableFuture<T> read(Supplier<T> reading) {
-        return Futures.on(node.loop(), CompletableFuture.supplyAsync(() -> damage.read(reading), background));
+        return tails.read(reading);
     }
 
     /** Reads the span's whole history in the store, and fails if any of it is damaged. */
@@ -132,40 +130,6 @@ public record Workshop(
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE,
                     "the replica of range %d on node %d is busy".formatted(replica.id, node.id()));
-        }
-    }
-
-    /** Replays what a held replica has logged and not applied. */
-    CompletableFuture<Void> replay(Replica replica, Remains remains, Supplier<CompletableFuture<Void>> afterEachStep) {
-        CompletableFuture<Void> done = new CompletableFuture<>();
-        replay(replica, remains, afterEachStep, done);
-        return done;
-    }
-
-    private void replay(
-            Replica replica,
-            Remains remains,
-            Supplier<CompletableFuture<Void>> afterEachStep,
-            CompletableFuture<Void> done) {
-        long next = remains.replayed().index() + 1;
-        if (next > replica.log.lastIndex()) {
-            done.complete(null);
-            return;
-        }
-        Runnable goOn = () -> replay(replica, remains, afterEachStep, done);
-        List<Entry> entries = replica.log.entries(next, replica.log.lastIndex(), REPLAY_BYTES, goOn);
-        if (!entries.isEmpty()) {
-            read(() -> remains.replay(entries))
-                    .thenCompose(advanced -> afterEachStep.get().thenApply(_ -> advanced))
-                    .whenComplete((advanced, failure) -> {
-                        if (failure != null) {
-                            done.completeExceptionally(failure);
-                        } else if (advanced) {
-                            goOn.run();
-                        } else {
-                            done.complete(null);
-                        }
-                    });
         }
     }
 

@@ -70,17 +70,19 @@ public final class ReplicaTable {
 
     /** Other ranges' replicas that claim some of this range's keys. */
     public List<Replica> overlapping(RangeDescriptor range) {
+        List<Replica> found = range.holdsKeys() ? overlapping(range.span()) : new ArrayList<>();
+        found.removeIf(replica -> replica.id == range.id());
+        return found;
+    }
+
+    public List<Replica> overlapping(Span span) {
         List<Replica> found = new ArrayList<>();
-        if (range.holdsKeys()) {
-            Span span = range.span();
-            ByKey table = byKey;
-            int at = Arrays.binarySearch(table.starts(), span.start());
-            int first = at >= 0 ? at : Math.max(0, -at - 2);
-            for (int i = first; i < table.starts().length && span.endsAfter(table.starts()[i]); i++) {
-                Replica replica = table.replicas()[i];
-                if (replica.id != range.id() && replica.shape().span().overlaps(span)) {
-                    found.add(replica);
-                }
+        ByKey table = byKey;
+        int at = Arrays.binarySearch(table.starts(), span.start());
+        int first = at >= 0 ? at : Math.max(0, -at - 2);
+        for (int i = first; i < table.starts().length && span.endsAfter(table.starts()[i]); i++) {
+            if (table.replicas()[i].shape().span().overlaps(span)) {
+                found.add(table.replicas()[i]);
             }
         }
         return found;

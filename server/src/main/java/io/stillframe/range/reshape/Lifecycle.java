@@ -1,9 +1,11 @@
 package io.stillframe.range.reshape;
 
+import static io.stillframe.runtime.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.Raft;
@@ -21,11 +23,12 @@ import io.stillframe.range.state.MergeRole;
 import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
+import io.stillframe.range.state.Spared;
 import io.stillframe.range.state.Tombstone;
 import io.stillframe.wal.Wal;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,16 +37,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes and unmakes this node's replicas: at start-up, by splits and merges, for copies, and on removal.
  *
- * <p>A key has at most one replica on a node, and keys without one are empty in the store. Every step keeps that true:
- * the loop changes its table first, and the writer then does the same to the store, in the same order and in one batch.
+ * <p>A key has at most one replica or remnant on a node, and keys with neither are empty in the store. Every step keeps that
+ * true: the loop changes its tables first, and the writer then does the same to the store, in the same order and in one batch.
  *
- * <p>A replica is deleted only on proof, which is a descriptor of a later generation that leaves this node out, or that
- * covers the replica's start. If it ends before the replica does, the other keys were split off, and may have no other
- * copy. The replica then stays until the directory shows that their ranges no longer count on this node, or a copy for a
- * voter needs its place. A frozen replica outlives any proof while its left neighbour here has yet to apply the
+ * <p>A replica is given up only on proof, which is a descriptor of a later generation that leaves this node out, or that
+ * covers the replica's start. That ends its part in Raft, but need not show that its keys have another copy. Those that may not
+ * become {@link Remnants}. A frozen replica outlives any proof while its left neighbour here has yet to apply the
  * merge, which needs its keys. A replica that cannot apply an entry keeps its data until it is offered a copy from past
- * that entry. See
- * {@code journal/merges.md}.
+ * that entry. See {@code journal/merges.md}.
  */
 public final class Lifecycle implements Applier.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
@@ -56,9 +57,7 @@ public final class Lifecycle implements Applier.Listener {
     private final Merges merges;
     private final Tombstones tombstones;
     private final EarlyProbes earlyProbes;
-
-    /** By range id: the proofs against replicas that stay only for keys which were split off. */
-    private final Map<Long, RangeDescriptor> outdated = new HashMap<>();
+    private final Remnants remnants;
 
     public Lifecycle(
             ReplicaServices services,
@@ -67,7 +66,8 @@ public final class Lifecycle implements Applier.Listener {
             StoreWriter writer,
             Merges merges,
             Tombstones tombstones,
-            EarlyProbes earlyProbes) {
+            EarlyProbes earlyProbes,
+            Remnants remnants) {
         this.node = services.node();
         this.services = services;
         this.events = events;
@@ -76,10 +76,13 @@ public final class Lifecycle implements Applier.Listener {
         this.merges = merges;
         this.tombstones = tombstones;
         this.earlyProbes = earlyProbes;
+        this.remnants = remnants;
     }
 
     public void recover(RangeStore.Recovered recovered) {
+        recovered.states().stream().filter(state -> state.shape().isRemnant()).forEach(remnants::open);
         List<Replica> all = recovered.states().stream()
+                .filter(state -> !state.shape().isRemnant())
                 .map(state -> new Replica(services, events, state))
                 .toList();
         replicas.fill(all);
@@ -97,7 +100,7 @@ public final class Lifecycle implements Applier.Listener {
         return wal.rangeIds().stream()
                 .filter(id ->
                         replicas.get(id) == null && !recovered.tombstones().containsKey(id))
-                .filter(id -> wal.log(id).lastIndex() > 0)
+                .filter(id -> !RangeShape.isRemnant(id) && wal.log(id).lastIndex() > 0)
                 .collect(Collectors.toMap(id -> id, wal::log));
     }
 
@@ -113,6 +116,7 @@ public final class Lifecycle implements Applier.Listener {
     }
 
     private Replica open(RangeState state) {
+        check(remnants.table.overlapping(state.shape().descriptor()).isEmpty(), "no replica has a remnant's keys");
         Replica replica = new Replica(services, events, state);
         replicas.add(replica);
         replicas.replay.onOpened(replica);
@@ -224,32 +228,43 @@ public final class Lifecycle implements Applier.Listener {
         node.listener().onRangeChanged(replica.id);
     }
 
-    /** Throws a replica's data away once the writer has finished with it. */
-    public void discard(Replica replica) {
-        if (replica.isGone() || !replica.hasData() || replica.raft.leadership() != null) {
+    /**
+     * Throws away the data that a copy with this descriptor will replace, once the writer has finished with the replica. Keys
+     * beyond it were split off, and become a remnant.
+     */
+    public void discard(Replica replica, RangeDescriptor copied) {
+        BooleanSupplier wanted = () -> replica.hasData()
+                && replica.raft.leadership() == null
+                && (copied.span().contains(replica.shape().span())
+                        || replica.shape().generation() < copied.generation());
+        BooleanSupplier idle = () -> !replica.isHeld() && !replica.isApplying();
+        if (wanted.getAsBoolean() && !idle.getAsBoolean()) {
+            services.scheduler().retrySoon(() -> discard(replica, copied));
             return;
         }
-        if (!replica.isHeld() && !replica.isApplying()) {
-            askForCopy(replica);
-        } else {
-            services.scheduler().retrySoon(() -> discard(replica));
-        }
+        remnants.spare(replica, copied.span(), () -> wanted.getAsBoolean() && idle.getAsBoolean(), spared -> {
+            hollow(spared.remnants().isEmpty() ? replica.descriptor() : copied, spared);
+            // An idle leader learns that a follower is hollow only from the answer to a probe, so this asks for one.
+            replica.raft.doubtLeader();
+        });
     }
 
-    /** An idle leader learns that a follower is hollow only from the answer to a probe, so this asks for one. */
-    private void askForCopy(Replica replica) {
-        hollow(replica.descriptor()).raft.doubtLeader();
-    }
-
-    /** Makes an empty replica that claims the range's span, in place of any that is here. It keeps the log. */
+    /** Makes an empty replica that claims the range's span, in place of any replica of it and of remnants. It keeps the log. */
     public Replica hollow(RangeDescriptor range) {
+        return hollow(range, Spared.NOTHING);
+    }
+
+    private Replica hollow(RangeDescriptor range, Spared spared) {
+        if (range.holdsKeys()) {
+            remnants.erase(range.span());
+        }
         Replica existing = replicas.get(range.id());
         RangeState old = existing == null ? null : existing.state();
         RangeState fresh = RangeState.hollow(range);
         Replica replica = existing == null ? open(fresh) : existing;
         replica.replaceState(fresh);
         range.members().forEach(replica::track);
-        writer.run(stored -> stored.replace(old, fresh), () -> {});
+        remnants.write(spared, stored -> stored.replace(old, fresh, spared), () -> {});
         return replica;
     }
 
@@ -326,62 +341,39 @@ public final class Lifecycle implements Applier.Listener {
     }
 
     /**
-     * Deletes the replica if the descriptor, of its own range or of the one that holds its start, outdates it.
+     * Gives the replica up if the descriptor, of its own range or of the one that holds its start, outdates it.
      *
-     * @param keepSplitOff whether it must stay if it has keys beyond that descriptor
+     * @param unneeded keys that are known to be safe on other nodes, if any are. The rest become a remnant
      */
-    public void retireIfObsolete(Replica replica, RangeDescriptor current, boolean keepSplitOff) {
+    public void retireIfObsolete(Replica replica, RangeDescriptor current, @Nullable Span unneeded) {
         replica.probation.onDescriptor(replica.descriptor(), current);
-        if (current.generation() <= replica.shape().generation() || !replica.mayBeGivenUp()) {
-            return;
-        }
-        boolean sameRange = current.id() == replica.id;
-        boolean obsolete = sameRange
-                ? !current.hasMember(node.id())
-                : replica.isQuiet() && hasTakenIn(current, replica) && !isAwaitedByLeft(replica);
-        if (!obsolete) {
+        if (isOutdatedBy(current, replica)) {
+            Tombstone tombstone =
+                    current.id() == replica.id ? Tombstone.at(current.generation()) : Tombstone.MERGED_AWAY;
+            remnants.spare(
+                    replica,
+                    unneeded,
+                    () -> isOutdatedBy(current, replica),
+                    spared -> destroy(replica, tombstone, spared));
+        } else if (current.generation() > replica.shape().generation() && replica.mayBeGivenUp()) {
             replica.onLaterDescriptor(current);
-            if (sameRange && !keepSplitOff && current.learners().contains(node.id())) {
-                // The range has come back, and its copy may be waiting for this.
-                retireIfOutdated(replica);
-            }
-        } else if (keepSplitOff && hasKeysBeyond(current, replica)) {
-            outdated.put(replica.id, current);
-            replica.probation.onOutdated();
-        } else {
-            destroy(replica, sameRange ? Tombstone.at(current.generation()) : Tombstone.MERGED_AWAY);
         }
     }
 
-    /** Deletes the replicas in the way of a later range that needs this node's vote, if they were known to be obsolete. */
-    public void makeWayFor(RangeDescriptor range) {
-        for (Replica other : replicas.overlapping(range)) {
-            if (range.generation() > other.shape().generation()) {
-                retireIfOutdated(other);
-            }
-        }
+    /** Makes a remnant of a replica that a range has taken in, whose copy will come in place of the merge. */
+    public void giveUpFor(RangeDescriptor copied, Replica replica) {
+        remnants.spare(
+                replica,
+                null,
+                () -> replica.isQuiet() && hasTakenIn(copied, replica),
+                spared -> destroy(replica, Tombstone.MERGED_AWAY, spared));
     }
 
-    private void retireIfOutdated(Replica replica) {
-        RangeDescriptor proof = outdated.get(replica.id);
-        if (proof != null) {
-            retireIfObsolete(replica, proof, false);
-        }
-    }
-
-    /** Whether this node has left the range once, and kept its replica for keys which a copy of it would erase. */
-    public boolean keepsKeysBeyond(RangeDescriptor range) {
-        Replica replica = replicas.get(range.id());
-        RangeDescriptor proof = outdated.get(range.id());
-        return replica != null
-                && proof != null
-                && proof.generation() > replica.shape().generation()
-                && hasKeysBeyond(range, replica);
-    }
-
-    /** Whether the replica has keys that were split off on the way to a later descriptor. */
-    public static boolean hasKeysBeyond(RangeDescriptor later, Replica replica) {
-        return replica.hasData() && later.span().endsBefore(replica.shape().span());
+    private boolean isOutdatedBy(RangeDescriptor current, Replica replica) {
+        return current.generation() > replica.shape().generation()
+                && (current.id() == replica.id
+                        ? replica.mayBeGivenUp() && !current.hasMember(node.id())
+                        : replica.isQuiet() && hasTakenIn(current, replica) && !isAwaitedByLeft(replica));
     }
 
     /** A range's start never changes, so one whose start lies in a newer range has been merged away. */
@@ -408,18 +400,29 @@ public final class Lifecycle implements Applier.Listener {
         return replica.isStalled() && (left.isMerging() || left.appliedIndex() < left.log.savedCommit());
     }
 
+    /** The caller must know that every key of it has a newer copy. */
     public void destroy(Replica replica, Tombstone cause) {
+        destroy(replica, cause, Spared.NOTHING);
+    }
+
+    private void destroy(Replica replica, Tombstone cause, Spared spared) {
         RangeState state = replica.state();
         Tombstone tombstone = cause.withVoteOf(replica.log);
         // The writer may erase the keys at once. A reader that still saw the old view would take them for absent.
         replica.close();
-        writer.run(stored -> stored.destroy(state, tombstone), () -> tombstones.onWritten(replica.id, tombstone));
+        remnants.write(
+                spared,
+                stored -> stored.destroy(state, tombstone, spared),
+                () -> tombstones.onWritten(replica.id, tombstone));
         forget(replica);
     }
 
     private void forget(Replica replica) {
+        if (replica.shape().isRemnant()) {
+            remnants.table.remove(replica);
+            return;
+        }
         replicas.remove(replica);
-        outdated.remove(replica.id);
         tombstones.onLeft(replica.id);
         node.listener().onRangeChanged(replica.id);
     }

@@ -3,11 +3,13 @@
  * here.
  *
  * <ul>
- *   <li>A key has at most one replica on a node, and keys without one are empty in the store. The loop changes its
- *       table first. The writer then does the same to the store, in the same order and in one batch.
- *   <li>A replica is deleted only on proof: a descriptor of a later generation that leaves this node out, or that
+ *   <li>A key has at most one replica or remnant on a node, and keys with neither are empty in the store. The loop changes
+ *       its tables first. The writer then does the same to the store, in the same order and in one batch.
+ *   <li>A replica is given up only on proof: a descriptor of a later generation that leaves this node out, or that
  *       covers the replica's start. A frozen replica stays even then, until its left neighbour here has applied the
  *       merge.
+ *   <li>A key is erased only for a copy of that key, for a repair, or because a range that has it is seen to live without
+ *       this node. Until then it stays in a remnant.
  *   <li>A replica that cannot apply an entry keeps its data until it is offered a copy from past that entry.
  *   <li>After a restart, a range with a log and no replica may only be waiting for its split to be replayed.
  *   <li>A range's tombstone is never dropped, since nothing bounds how late a deposed leader may offer an old state.

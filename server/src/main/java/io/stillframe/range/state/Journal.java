@@ -273,6 +273,11 @@ final class Journal {
         return Key.of(key.put(prefix.bytes()).putLong(number).array());
     }
 
+    /** The number that follows the prefix. */
+    static long numberOf(Key key, Key prefix) {
+        return ByteBuffer.wrap(key.bytes()).getLong(prefix.length());
+    }
+
     static long numberOf(Key key) {
         return ByteBuffer.wrap(key.bytes()).getLong(key.length() - Long.BYTES);
     }

@@ -14,6 +14,15 @@ public record RangeShape(RangeDescriptor descriptor, MergeRole merge, Fences fen
         return descriptor.id();
     }
 
+    /** Whether these are only keys that a node keeps of a replica which it has given up. */
+    public boolean isRemnant() {
+        return isRemnant(id());
+    }
+
+    public static boolean isRemnant(long id) {
+        return id < 0;
+    }
+
     public long generation() {
         return descriptor.generation();
     }

@@ -40,6 +40,10 @@ public final class RangeState {
 
     UnreadableKeys unreadable = UnreadableKeys.NONE;
 
+    /** Where a remnant's {@link Tail} ends, if it has one. */
+    @Nullable
+    LogPosition tailEnd;
+
     private HeldKeys heldKeys = HeldKeys.NONE;
     private Sessions sessions;
 
@@ -80,6 +84,23 @@ public final class RangeState {
     /** A replica that claims its span but has no data, because it waits for a copy. */
     public static RangeState hollow(RangeDescriptor descriptor) {
         return new RangeState(RangeShape.of(descriptor), LogPosition.NONE, new Sessions());
+    }
+
+    /** A remnant's share of this state, which must not be used for anything else afterwards. */
+    RangeState partFor(RangeDescriptor remnant) {
+        Span span = remnant.span();
+        long sealedAt = shape.sealedAt(applied);
+        MergeRole role = shape.isFrozen() ? shape.merge() : new MergeRole.None();
+        RangeState part = new RangeState(
+                new RangeShape(remnant, role, shape.fences().within(span)),
+                applied,
+                peekAtSessions().half(span, sealedAt));
+        part.form = form;
+        part.hash = hash;
+        part.trust = trust;
+        part.holds = Holds.within(span, List.of(peekAtHolds()));
+        part.publishHolds();
+        return part;
     }
 
     /** All but its receipts and holds, which follow by {@link #encodeReceipts}. */
@@ -300,6 +321,11 @@ public final class RangeState {
 
     public long confirmedIndex() {
         return confirmedIndex;
+    }
+
+    /** For a remnant, the last entry of which it knows the effects. */
+    public LogPosition tailEnd() {
+        return tailEnd == null ? applied : tailEnd;
     }
 
     public LogPosition applied() {

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every change that ranges make to the store, each as one atomic batch. Keys that no replica claims are always empty.
+ * Every change that ranges make to the store, each as one atomic batch. Keys that no replica or remnant claims are always empty.
  * Only the store's writers call this, once the node has started. Several may {@link #apply} plain writes at once, to
  * different ranges. Everything else runs alone.
  */
@@ -90,6 +90,10 @@ public final class RangeStore {
             states.values().forEach(this::noteForm);
             states.values().forEach(RangeState::publishHolds);
             Overtaking.allIn(snapshot).keySet().forEach(id -> requireNonNull(states.get(id)).trust = Trust.OVERTAKEN);
+            List<Key> orphans = Tail.recover(snapshot, states);
+            if (!orphans.isEmpty()) {
+                commit((batch, _) -> orphans.forEach(batch::deleteSystem));
+            }
             Map<Long, Tombstone> tombstones = new TreeMap<>();
             snapshot.forEachSystem(Span.ofPrefix(TOMBSTONES), (key, row) -> {
                 long id = Journal.numberOf(key);
@@ -241,23 +245,56 @@ public final class RangeStore {
         return Journal.read(snapshot, rangeId);
     }
 
-    /** Deletes the old state's keys, and puts a new state in its place, with no keys yet. */
-    public void replace(@Nullable RangeState old, RangeState fresh) {
-        commit((batch, page) -> {
-            if (old != null) {
-                clear(old.shape.descriptor(), batch);
-                forget(old, batch, page);
-            }
+    /** Deletes the old state's keys, and puts a new state in its place, with no keys yet. Returns the old one's remnants. */
+    public List<RangeState> replace(@Nullable RangeState old, RangeState fresh, Spared spared) {
+        if (old == null) {
+            commit((_, page) -> page.save(fresh));
+            return List.of();
+        }
+        return erase(old, spared, (batch, page) -> {
+            forget(old, batch, page);
             page.save(fresh);
         });
     }
 
-    /** Deletes a replica that is no member as of the tombstone's generation. */
-    public void destroy(RangeState state, Tombstone tombstone) {
+    /** Deletes a replica that is no member as of the tombstone's generation. Returns its remnants. */
+    public List<RangeState> destroy(RangeState state, Tombstone tombstone, Spared spared) {
+        return erase(state, spared, (batch, page) -> bury(state, tombstone, batch, page));
+    }
+
+    private List<RangeState> erase(RangeState old, Spared spared, BiConsumer<Store.Batch, JournalPage> ending) {
+        List<RangeState> remnants = spared.remnants().stream().map(old::partFor).toList();
+        Overtaking overtaking = remnants.isEmpty() ? null : handDown(old, spared.tail(), remnants);
         commit((batch, page) -> {
-            clear(state.shape.descriptor(), batch);
-            bury(state, tombstone, batch, page);
+            if (old.shape.descriptor().holdsKeys()) {
+                clearAllBut(remnants, old.shape.span(), batch);
+            } else {
+                batch.clearSystem(MetaRows.SPAN);
+            }
+            ending.accept(batch, page);
+            for (RangeState remnant : remnants) {
+                if (overtaking != null) {
+                    overtaking.save(remnant, batch);
+                }
+                page.save(remnant);
+            }
         });
+        return remnants;
+    }
+
+    /** Saves the remnants' tails, in small batches that mean nothing until the remnants exist. Returns what else they inherit. */
+    private @Nullable Overtaking handDown(RangeState old, @Nullable Tail logged, List<RangeState> remnants) {
+        try (Store.Snapshot snapshot = store.snapshot()) {
+            Tail whole = logged == null ? Tail.read(snapshot, old.shape.id()) : logged;
+            if (whole != null) {
+                for (RangeState remnant : remnants) {
+                    remnant.tailEnd = whole.ahead().applied;
+                    whole.within(remnant.shape.descriptor())
+                            .save(newAnchors(), (key, row) -> commit((batch, _) -> batch.putSystem(key, row)));
+                }
+            }
+            return Overtaking.allIn(snapshot).get(old.shape.id());
+        }
     }
 
     /** Adds part of a copy to a hollow replica. The sender has collected history below its threshold. */
@@ -366,7 +403,7 @@ public final class RangeStore {
             }
             from = heir.shape.span().end();
         }
-        if (heirs.getLast().shape.span().endsBefore(whole)) {
+        if (heirs.isEmpty() || heirs.getLast().shape.span().endsBefore(whole)) {
             batch.clear(whole.withStart(from));
         }
     }
@@ -378,20 +415,16 @@ public final class RangeStore {
 
     private void bury(RangeState state, Tombstone tombstone, Store.Batch batch, JournalPage page) {
         forget(state, batch, page);
-        putTombstone(state.shape.id(), tombstone, batch);
+        if (state.shape.isRemnant()) {
+            batch.clearSystem(Tail.rowsOf(state.shape.id()));
+        } else {
+            putTombstone(state.shape.id(), tombstone, batch);
+        }
     }
 
     private void putTombstone(long rangeId, Tombstone tombstone, Store.Batch batch) {
         highestBuriedId = Math.max(highestBuriedId, rangeId);
         batch.putSystem(Journal.numbered(TOMBSTONES, rangeId), tombstone.encode());
-    }
-
-    private static void clear(RangeDescriptor range, Store.Batch batch) {
-        if (range.holdsKeys()) {
-            batch.clear(range.span());
-        } else {
-            batch.clearSystem(MetaRows.SPAN);
-        }
     }
 
     private void commit(BiConsumer<Store.Batch, JournalPage> changes) {

@@ -23,7 +23,11 @@ public final class Remains {
         tail = new TailBatch(store);
         try (Store.Snapshot snapshot = store.snapshot()) {
             stored = requireNonNull(Journal.read(snapshot, rangeId));
-            ahead = requireNonNull(Journal.read(snapshot, rangeId));
+            Tail saved = Tail.read(snapshot, rangeId);
+            ahead = saved == null ? requireNonNull(Journal.read(snapshot, rangeId)) : saved.ahead();
+            if (saved != null) {
+                saved.versions().forEach(tail::put);
+            }
         }
         stored.publishHolds();
     }
@@ -62,7 +66,11 @@ public final class Remains {
         return tail.versions;
     }
 
-    /** About how much of the heap those take. */
+    public Tail tail() {
+        return new Tail(ahead, tail.versions);
+    }
+
+    /** About how much of the heap the versions take. */
     public long tailBytes() {
         return tail.heapBytes();
     }

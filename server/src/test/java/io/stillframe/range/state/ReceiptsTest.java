@@ -121,7 +121,7 @@ class ReceiptsTest {
         sessions.add(new Receipt(7, 2, 0, untold.issuedAt(), new Outcome.Untold(), null), timestamp);
 
         RangeState copied = RangeState.decodeOffer(flat(sent, sessions));
-        ranges.replace(sent, RangeState.hollow(sent.shape.descriptor()));
+        ranges.replace(sent, RangeState.hollow(sent.shape.descriptor()), Spared.NOTHING);
         ranges.complete(copied, new byte[0]);
         restart(BYTES_MAX);
         form = LogForm.TAGGED;
@@ -258,7 +258,7 @@ class ReceiptsTest {
         RangeState state = states.get(start);
         RangeState copied = RangeState.decodeOffer(state.encodeOffer());
         byte[] receipts = state.encodeReceipts();
-        ranges.replace(state, RangeState.hollow(state.shape.descriptor()));
+        ranges.replace(state, RangeState.hollow(state.shape.descriptor()), Spared.NOTHING);
         ranges.complete(copied, receipts);
         states.put(start, copied);
     }

@@ -57,7 +57,7 @@ class TakeBackTest {
     void alsoInAReplicaThatIsBeingCopied() {
         List<Version> versions = List.of(OLD, store.latest(KEY));
         RangeState copied = RangeState.decode(LogForm.TAGGED, state.encode());
-        ranges.replace(state, RangeState.hollow(RANGE));
+        ranges.replace(state, RangeState.hollow(RANGE), Spared.NOTHING);
         ranges.fill(RANGE, versions, timestamp);
         collectGarbage();
         ranges.complete(copied, new byte[0]);

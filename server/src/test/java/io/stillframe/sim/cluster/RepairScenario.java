@@ -61,6 +61,7 @@ public final class RepairScenario {
     private final SortedMap<Key, Version> standby = new TreeMap<>();
 
     private final Set<String> followed = new HashSet<>();
+    private @Nullable ReturnPlot plot;
     private boolean reshaping = true;
     private boolean hasSlowClocks;
 
@@ -100,7 +101,12 @@ public final class RepairScenario {
         if (scheduled) {
             schedule();
         }
-        boolean apart = !mistimed && hosts.size() >= 5 && world.shape().replicas() == 3 && simulator.chance(0.15);
+        plot = !mistimed && simulator.seed % 3 == 0 ? new ReturnPlot(simulator, terminal, hosts) : null;
+        boolean apart = !mistimed
+                && plot == null
+                && hosts.size() >= 5
+                && world.shape().replicas() == 3
+                && simulator.chance(0.15);
         lose(apart, clerks);
         clerks.setPauseMax(apart ? Duration.ofSeconds(5) : world.shape().thinkTimeMax());
         boolean withoutBackup = !scheduled || simulator.chance(0.1);
@@ -127,6 +133,9 @@ public final class RepairScenario {
                                 && write.timestamp() < span.openedAt()))
                 .limit(10)
                 .forEach(this::requireNoSecondState);
+        if (plot != null) {
+            plot.judge(state);
+        }
         if (report.spans().stream().anyMatch(span -> span.openedAt() < unwitnessedTime)) {
             simulator.count("repairs behind the lost nodes' time");
         }
@@ -210,15 +219,19 @@ public final class RepairScenario {
                 ? Math.min(hosts.size() - 1, world.shape().replicas() / 2 + 1)
                 : simulator.random().nextInt(2, hosts.size());
         runForUpTo(8);
-        List<Integer> ofOneRange =
-                simulator.pick(terminal.call(new Admin.ListRanges()).ranges()).replicas();
+        List<Integer> ofOneRange = plot != null
+                ? plot.leave()
+                : simulator.pick(terminal.call(new Admin.ListRanges()).ranges()).replicas();
         while (victims.size() < count) {
-            List<Host> holders = survivors().stream()
+            List<Host> others = survivors().stream()
+                    .filter(host -> plot == null || host != plot.absent)
+                    .toList();
+            List<Host> holders = others.stream()
                     .filter(host -> ofOneRange.contains(host.nodeId()))
                     .toList();
-            victims.add(simulator.pick(holders.isEmpty() || simulator.chance(0.1) ? survivors() : holders));
+            victims.add(simulator.pick(holders.isEmpty() || simulator.chance(0.1) ? others : holders));
         }
-        if (simulator.chance(0.6)) {
+        if (plot == null && simulator.chance(0.6)) {
             separate(List.of(simulator.pick(survivors())));
             simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(100), Duration.ofSeconds(20))));
         }
@@ -251,6 +264,9 @@ public final class RepairScenario {
             survivors().forEach(Host::letStart);
         } else if (mistimed) {
             survivors().forEach(this::bootWithAnyClock);
+        }
+        if (plot != null) {
+            plot.comeBack();
         }
         if (simulator.chance(0.3)) {
             survivors().forEach(this::maybeCrash);
@@ -347,6 +363,8 @@ public final class RepairScenario {
                                         .count()
                         > voters.size()) {
             simulator.count("losses during a repair");
+            // It may be the returned node, or have the copy that replaced that node's.
+            plot = null;
             victims.add(host);
             giveUp(host);
             destroy(host);
