@@ -28,6 +28,24 @@ public final class Lease {
         }
     }
 
+    /** The least value that enough followers do not exceed to make a majority with the leader; 0 if it needs none. */
+    public long leastOfMajority(IntToLongFunction valueOf) {
+        long least = followersNeeded == 0 ? 0 : Long.MAX_VALUE;
+        for (int follower : followers) {
+            long value = valueOf.applyAsLong(follower);
+            int missing = followersNeeded - 1;
+            for (int i = 0; i < followers.length && missing > 0; i++) {
+                if (followers[i] != follower && valueOf.applyAsLong(followers[i]) <= value) {
+                    missing--;
+                }
+            }
+            if (missing == 0) {
+                least = Math.min(least, value);
+            }
+        }
+        return least;
+    }
+
     /** Whether enough followers' promises, whose epochs the function gives, are those of this lease. */
     public boolean restsOn(IntToLongFunction epochOf) {
         int missing = followersNeeded;

@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,12 +20,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Machines are paused, and their steady clocks do not count it, while transactions raise the same count in several ranges.
  * No node may show less than was acknowledged, or fewer users than were listed, or call a range quiet that was written. No
- * transaction may be cut. In some seeds one node holds an upgrade back.
+ * transaction may be cut, and all timestamps keep their {@link StampOrder}. In some seeds one node holds an upgrade back.
  */
 public final class PauseScenario {
 
@@ -35,13 +35,16 @@ public final class PauseScenario {
     private final Simulator simulator;
     private final TestCluster cluster;
     private final Set<String> users = new TreeSet<>();
-    private @Nullable TestNode paused;
+    private final StampOrder order;
+    private final List<TestNode> paused = new ArrayList<>();
+    private int minority = 1;
     private long acknowledged;
     private long lastStamp;
 
     public PauseScenario(Simulator simulator) {
         this.simulator = simulator;
         cluster = new TestCluster(simulator);
+        order = new StampOrder(simulator, Stream.of("b", "i", "q", "y").map(Key::of).toList());
     }
 
     public void run() {
@@ -49,8 +52,10 @@ public final class PauseScenario {
         count();
         probe();
         for (int i = 0; i < PAUSES; i++) {
-            pause(simulator.pick(cluster.nodes));
+            pause(simulator.between(Duration.ofMillis(500), Duration.ofSeconds(4)));
+            pause(simulator.between(Duration.ofMillis(1), Duration.ofMillis(simulator.pick(List.of(30, 500)))));
         }
+        order.checkGets();
         long before = acknowledged;
         cluster.eventually("writes to go on", () -> acknowledged > before);
         List<Version> counts = cluster.result(cluster.client().multiGet(KEYS, Request.LATEST));
@@ -71,24 +76,39 @@ public final class PauseScenario {
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());
         cluster.awaitServing();
+        if (cluster.nodes.size() == 5 && simulator.chance(0.5)) {
+            simulator.count("ranges of five");
+            cluster.set("replication.factor", "5");
+            cluster.eventually("five replicas", () -> cluster.status().metaVoters().size() == 5
+                    && cluster.ranges().stream().allMatch(range -> range.replicas().size() == 5));
+            minority = 2;
+        }
         cluster.call(new Admin.SpreadRanges(KEYS.subList(1, KEYS.size())));
         cluster.runFor(Duration.ofSeconds(3));
     }
 
     /** A node that hears only some of its peers learns the time, but perhaps not of its successor. */
-    private void pause(TestNode node) {
-        long nanos = simulator.between(Duration.ofMillis(500), Duration.ofSeconds(4));
+    private void pause(long nanos) {
+        List<TestNode> victims = Stream.generate(() -> simulator.pick(cluster.nodes)).limit(minority).distinct().toList();
+        // The pause meets these requests at any of their steps.
+        victims.forEach(order::probe);
+        cluster.runFor(Duration.ofNanos(simulator.between(Duration.ZERO, Duration.ofMillis(2))));
         double cutChance = simulator.pick(List.of(0.0, 0.5, 1.0));
-        cluster.nodes.stream()
-                .filter(peer -> peer != node && simulator.chance(cutChance))
-                .forEach(peer -> simulator.network().block(peer.machine, node.machine));
-        paused = node;
-        node.freezeUnseen(Duration.ofNanos(nanos));
+        for (TestNode node : victims) {
+            cluster.nodes.stream()
+                    .filter(peer -> peer != node && simulator.chance(cutChance))
+                    .forEach(peer -> simulator.network().block(peer.machine, node.machine));
+            node.freezeUnseen(Duration.ofNanos(nanos));
+        }
+        paused.addAll(victims);
+        simulator.after(nanos / 4, () -> awake().forEach(order::probe));
         simulator.after(nanos * 2 / 3, this::addUser);
         cluster.runFor(Duration.ofNanos(nanos));
-        paused = null;
-        probe(node);
-        probeUsers(node);
+        paused.clear();
+        for (TestNode node : victims) {
+            probe(node);
+            probeUsers(node);
+        }
         cluster.runFor(Duration.ofMillis(1200));
         simulator.network().heal();
         cluster.runFor(Duration.ofSeconds(simulator.pick(List.of(1, 6))));
@@ -110,8 +130,7 @@ public final class PauseScenario {
 
     private void addUser() {
         String name = "user" + simulator.nowNanos();
-        TestNode awake = simulator.pick(
-                cluster.nodes.stream().filter(node -> node != paused).toList());
+        TestNode awake = simulator.pick(awake());
         cluster.send(awake, new UserCalls.SetUser(name, List.of(), List.of(), true));
         simulator.after(Duration.ofMillis(200).toNanos(), () -> probeUsers(awake));
     }
@@ -125,12 +144,17 @@ public final class PauseScenario {
         });
     }
 
+    private List<TestNode> awake() {
+        return cluster.nodes.stream().filter(node -> !paused.contains(node)).toList();
+    }
+
     private void probe() {
-        cluster.nodes.stream().filter(node -> node != paused).forEach(this::probe);
+        awake().forEach(this::probe);
         simulator.after(Duration.ofMillis(100).toNanos(), this::probe);
     }
 
     private void probe(TestNode node) {
+        order.probe(node);
         Ranges ranges = node.node.ranges();
         long least = acknowledged;
         for (int i = 0; i < KEYS.size(); i++) {

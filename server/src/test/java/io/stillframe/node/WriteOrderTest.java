@@ -297,8 +297,70 @@ class WriteOrderTest {
         assertOrderBothWays();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeadersPauseThatNoClockCountsKeepsTheOrder(boolean asTransaction) {
+        Key beyond = Key.of("zenith");
+        cluster.call(new Admin.SplitRanges(List.of(beyond)));
+        cluster.runFor(Duration.ofSeconds(2));
+        List<Step> steps = List.of(Step.put(YONDER, new byte[1]), Step.put(asTransaction ? beyond : YONDER, new byte[1]));
+
+        long earlier = writeWestDuringPauseOfYonder(Duration.ofMillis(300));
+
+        Write write = new Write(List.of(), steps, false);
+        Request later = new Request.Attempt(++sessions, 1, 0, yonder.node.now(), 0, new long[0], write);
+        assertThat(((Response.Written) cluster.result(send(yonder, later))).timestamp()).isGreaterThan(earlier);
+    }
+
     @Test
-    void aPauseThatNoClockCountsKeepsTheOrder() {
+    void nowIsNotBeforeAnEarlierWriteAfterSuchAPause() {
+        long earlier = writeWestDuringPauseOfYonder(Duration.ofMillis(300));
+
+        assertThat(((Response.Done) cluster.result(send(yonder, new Request.Time(YONDER)))).timestamp())
+                .isGreaterThan(earlier);
+    }
+
+    /** The pause is shorter than the bounds are wide, so nothing contradicts what the leader says of the time. */
+    @Test
+    void suchALeaderDoesNotMisleadItsFollowersInAPartition() {
+        cutOffYonder();
+        cluster.runFor(Duration.ofSeconds(100));
+        writeWestDuringPauseOfYonder(Duration.ofMillis(250));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertOrderBothWays();
+    }
+
+    @Test
+    void aClusterOfOneNodeKeepsTheOrderThroughSuchAPause() {
+        TestCluster single = new TestCluster();
+        TestNode node = single.add("");
+        node.join = List.of(node.address);
+        node.start();
+        single.runFor(Duration.ofSeconds(1));
+        single.call(new Admin.Init());
+        single.awaitServing();
+        single.call(new Admin.SplitRanges(List.of(YONDER)));
+        long earlier = single.put("west", "earlier");
+
+        node.freezeUnseen(Duration.ofSeconds(3));
+        single.runFor(Duration.ofSeconds(3));
+
+        assertThat(single.result(single.newClient(node).put(YONDER, new byte[1]))).isGreaterThan(earlier);
+    }
+
+    /** It returns as the node wakes. */
+    private long writeWestDuringPauseOfYonder(Duration pause) {
+        long wakeNanos = cluster.simulator.nowNanos() + pause.toNanos();
+        yonder.freezeUnseen(pause);
+        cluster.runFor(pause.dividedBy(2));
+        long stamp = write(west, WEST);
+        cluster.runFor(Duration.ofNanos(wakeNanos - cluster.simulator.nowNanos()));
+        return stamp;
+    }
+
+    @Test
+    void aPauseOfAWholeRangeThatNoClockCountsKeepsTheOrder() {
         cutOffYonder();
         Stream.of(5, 6, 7).map(cluster::withId).forEach(node -> node.freezeUnseen(Duration.ofSeconds(3)));
         cluster.runFor(Duration.ofSeconds(4));

@@ -90,7 +90,7 @@ final class Timeline {
             charter = reading.charter();
         }
         if (reading.earliest() != UNKNOWN) {
-            narrow(Bounds.answered(reading.earliest(), reading.latest(), askedNanos, nowNanos));
+            adopt(Bounds.answered(reading.earliest(), reading.latest(), askedNanos, nowNanos));
         }
         if (reading.memberTime() != UNKNOWN && charter.members().contains(node)) {
             Sample last = samples.get(node);
@@ -171,6 +171,17 @@ final class Timeline {
         long atLeast = earliest.get(samples.size() - majority);
         long atMost = latest.get(majority - 1);
         narrow(new Bounds(atLeast, atMost, nowNanos));
+    }
+
+    /**
+     * Another node's bounds lag if its clock has missed a pause. A short one contradicts nothing here, and would cut the true
+     * time off these bounds. So bounds that are about as wide as this node's own are left alone.
+     */
+    private void adopt(Bounds relayed) {
+        Bounds known = bounds(relayed.atNanos());
+        if (known == null || relayed.width() < known.width() / 2 || relayed.intersection(known).width() < 0) {
+            narrow(relayed);
+        }
     }
 
     /** Of two findings that contradict each other the later stands, since time may never go back. */

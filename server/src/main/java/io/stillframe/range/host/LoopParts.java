@@ -214,6 +214,7 @@ final class LoopParts implements Replica.Events {
                 loop,
                 shared.outbox,
                 liveness,
+                services.shared().clock(),
                 () -> config.hasReached(Release.V0_7_1));
         inbox = new Inbox(
                 services,

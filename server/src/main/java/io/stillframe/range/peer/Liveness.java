@@ -282,7 +282,9 @@ public final class Liveness implements Promises, Heartbeats {
     public void onQuery(PeerFrame frame, PeerMessage.PromiseQuery query) {
         long epoch = isStranger(frame) ? NO_EPOCH : givenTo(frame.from());
         outbox.sendNow(
-                frame.from(), Lane.HEARTBEAT, new PeerMessage.PromiseAnswer(frame.incarnation(), query.round(), epoch));
+                frame.from(),
+                Lane.HEARTBEAT,
+                new PeerMessage.PromiseAnswer(frame.incarnation(), query.round(), epoch, clock.measuredLatest()));
     }
 
     public void onPromise(PeerFrame frame, Promise promise) {

@@ -1,5 +1,7 @@
 package io.stillframe.range.peer;
 
+import io.stillframe.range.clock.ClusterClock;
+import java.util.List;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Codec;
@@ -43,11 +45,14 @@ public final class PeerCodec {
         out.writeVarint(frame.logPosition()).writeVarint(frame.sentBytes()).writeVarint(frame.receivedBytes());
         out.writeList(frame.messages(), PeerCodec::writeMessage);
         out.writeList(frame.timelines(), ByteWriter::writeVarint);
+        if (frame.messages().size() == 1 && frame.messages().getFirst() instanceof PromiseAnswer answer) {
+            out.writeLong(answer.latest());
+        }
     }
 
     public static PeerFrame read(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        return new PeerFrame(
+        PeerFrame frame = new PeerFrame(
                 in.readInt(),
                 in.readLong(),
                 in.readLong(),
@@ -56,6 +61,12 @@ public final class PeerCodec {
                 in.readVarint(),
                 in.readList(PeerCodec::readMessage),
                 in.readList(ByteReader::readVarint));
+        if (frame.messages().size() == 1 && frame.messages().getFirst() instanceof PromiseAnswer answer) {
+            // The bound follows the frame, where 0.7.1 does not look. That release tells only its lower bound.
+            long latest = in.hasMore() ? in.readLong() : frame.clock();
+            return frame.with(List.of(new PromiseAnswer(answer.incarnation(), answer.round(), answer.epoch(), latest)));
+        }
+        return frame;
     }
 
     private static void writeMessage(ByteWriter out, PeerMessage message) {
@@ -90,7 +101,7 @@ public final class PeerCodec {
             case 10 -> new TimeQuery(in.readLong());
             case 11 -> new TimeAnswer(in.readLong(), in.readLong(), ReadingsCodec.read(in));
             case 12 -> new PromiseQuery(in.readVarint());
-            case 13 -> new PromiseAnswer(in.readLong(), in.readVarint(), in.readLong());
+            case 13 -> new PromiseAnswer(in.readLong(), in.readVarint(), in.readLong(), ClusterClock.UNKNOWN);
             default -> throw ByteReader.malformed("unknown node message");
         };
     }

@@ -26,14 +26,18 @@ public sealed interface PeerMessage {
      */
     record Promise(long incarnation, long sentNanos, long epoch, long witnessed) implements PeerMessage {}
 
-    /** Confirms leases for reads. It is sent only once every node runs 0.7.1 or later, and travels alone. */
+    /** Confirms leases for reads, and the time for writes. It is sent only once every node runs 0.7.1 or later, and travels alone. */
     sealed interface OfConfirmation extends PeerMessage {}
 
     /** Asks for the epoch of the receiver's promise, and does not renew it. */
     record PromiseQuery(long round) implements OfConfirmation {}
 
-    /** Echoes the run that asked, and its round. */
-    record PromiseAnswer(long incarnation, long round, long epoch) implements OfConfirmation {}
+    /**
+     * Echoes the run that asked, and its round.
+     *
+     * @param latest the sender's upper bound on cluster time, or {@code ClusterClock.UNKNOWN}
+     */
+    record PromiseAnswer(long incarnation, long round, long epoch, long latest) implements OfConfirmation {}
 
     record TimeQuery(long sentNanos) implements PeerMessage {}
 

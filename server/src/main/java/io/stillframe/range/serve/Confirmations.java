@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.raft.Lease;
 import io.stillframe.raft.Promises;
 import io.stillframe.range.peer.Liveness;
@@ -22,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * paused without its counting, and another node lead meanwhile. A promise that is still in its epoch has never lapsed, so its
  * giver has voted for nobody. One question thus serves all ranges and reads, and a peer is asked one at a time.
  *
- * <p>Questions are numbered. A read notes the next number, its <i>round</i>, and needs answers to that or later ones. Only the first
+ * <p>Each answer also tells the follower's upper bound on cluster time. A majority includes a node that missed no pause, unless
+ * most did. So once the clock has {@linkplain #hearTime heard} those, it is right about all that arrived before the question.
+ *
+ * <p>Questions are numbered. A request notes the next number, its <i>round</i>, and needs answers to that or later ones. Only the first
  * range loop and the node's loop change this. See {@code journal/confirmed-reads.md}.
  *
  * <p>Releases before 0.7.1 do not know the question. So until the upgrade has ended a heartbeat stands in for it, whose
@@ -30,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Confirmations {
 
-    /** The round of a read that needs none. */
-    static final long NO_ROUND = 0;
+    /** The round of a request that needs none. */
+    public static final long NO_ROUND = 0;
 
     /** A question that any heartbeat which left after that time has asked. */
     private record Beat(long round, long afterNanos) {}
@@ -39,13 +43,18 @@ public final class Confirmations {
     private final Loop nodesLoop;
     private final Outbox outbox;
     private final Liveness liveness;
+    private final ClusterClock clock;
     private final Intake intake;
     private final BooleanSupplier peersKnowQuery;
     private final Map<Integer, Follower> followers = new ConcurrentHashMap<>();
     private List<Wait> waits = new ArrayList<>();
     private volatile long nextRound = NO_ROUND + 1;
 
-    public Confirmations(Loop loop, Loop nodesLoop, Outbox outbox, Liveness liveness, BooleanSupplier peersKnowQuery) {
+    /** The clock stamps above this already. It spares most requests a write to memory that all threads share. */
+    private volatile long heard;
+
+    public Confirmations(Loop loop, Loop nodesLoop, Outbox outbox, Liveness liveness, ClusterClock clock, BooleanSupplier peersKnowQuery) {
+        this.clock = clock;
         this.nodesLoop = nodesLoop;
         this.outbox = outbox;
         this.liveness = liveness;
@@ -64,6 +73,17 @@ public final class Confirmations {
         return lease != null && (round == NO_ROUND || lease.restsOn(node -> epochIn(round, node)));
     }
 
+    /** Any thread. Whether a majority has told the time since the round was noted. The clock then stamps above that. */
+    boolean hearTime(ReplicaView view, long round) {
+        Lease lease = view.lease();
+        long told = lease == null ? ClusterClock.UNKNOWN : lease.leastOfMajority(node -> timeIn(round, node));
+        if (told != ClusterClock.UNKNOWN && told > heard) {
+            clock.stampAbove(told);
+            heard = told;
+        }
+        return told != ClusterClock.UNKNOWN;
+    }
+
     /** Any thread. */
     boolean areAwaitedBy(ReplicaView view, long round) {
         return !uphold(view, round) && view.holdsLease();
@@ -71,13 +91,20 @@ public final class Confirmations {
 
     /** Any thread. Goes on, on a range loop, once the view's lease is upheld or has lapsed. */
     public void await(ReplicaView view, long round, Runnable then) {
+        begin(new Wait(view, round, false, then));
+    }
+
+    /** Any thread. The same once {@link #hearTime} holds. A follower may not know the time, so the next tick ends it too. */
+    void awaitTime(ReplicaView view, long round, Runnable then) {
+        begin(new Wait(view, round, true, then));
+    }
+
+    private void begin(Wait wait) {
         intake.add(() -> {
-            Lease lease = view.lease();
-            if (lease == null || !areAwaitedBy(view, round)) {
-                then.run();
+            Lease lease = wait.view.lease();
+            if (wait.tryEnd() || lease == null) {
                 return;
             }
-            Wait wait = new Wait(view, round, then);
             waits.add(wait);
             lease.forEachFollower(
                     node -> followers.computeIfAbsent(node, Follower::new).add(wait));
@@ -91,10 +118,10 @@ public final class Confirmations {
         }
     }
 
-    public void onPromise(int from, Promise promise) {
+    public void onPromise(int from, Promise promise, long time) {
         Follower follower = followers.get(from);
         if (follower != null && promise.incarnation() == outbox.incarnation) {
-            follower.onPromise(promise);
+            follower.onPromise(promise, time);
         }
     }
 
@@ -103,7 +130,9 @@ public final class Confirmations {
         List<Wait> all = waits;
         waits = new ArrayList<>();
         for (Wait wait : all) {
-            if (!wait.tryEnd()) {
+            if (wait.isForTime) {
+                wait.end();
+            } else if (!wait.tryEnd()) {
                 waits.add(wait);
             }
         }
@@ -116,12 +145,20 @@ public final class Confirmations {
         return last != null && last.round() >= round ? last.epoch() : Promises.NO_EPOCH;
     }
 
+    private long timeIn(long round, int node) {
+        Follower follower = followers.get(node);
+        PromiseAnswer last = follower == null ? null : follower.last;
+        return last != null && last.round() >= round ? last.latest() : ClusterClock.UNKNOWN;
+    }
+
     private final class Wait {
         private final ReplicaView view;
         private final long round;
+        private final boolean isForTime;
         private @Nullable Runnable then;
 
-        Wait(ReplicaView view, long round, Runnable then) {
+        Wait(ReplicaView view, long round, boolean isForTime, Runnable then) {
+            this.isForTime = isForTime;
             this.view = view;
             this.round = round;
             this.then = then;
@@ -129,19 +166,25 @@ public final class Confirmations {
 
         /** Returns whether it is over. */
         boolean tryEnd() {
-            Runnable due = then;
-            if (due != null && !areAwaitedBy(view, round)) {
-                then = null;
-                due.run();
+            if (then != null && ((isForTime ? hearTime(view, round) : uphold(view, round)) || !view.holdsLease())) {
+                end();
             }
             return then == null;
+        }
+
+        void end() {
+            Runnable due = then;
+            then = null;
+            if (due != null) {
+                due.run();
+            }
         }
     }
 
     private final class Follower {
         private final int node;
         private final List<Wait> unanswered = new ArrayList<>();
-        private volatile PromiseAnswer last = new PromiseAnswer(0, NO_ROUND, Promises.NO_EPOCH);
+        private volatile PromiseAnswer last = new PromiseAnswer(0, NO_ROUND, Promises.NO_EPOCH, ClusterClock.UNKNOWN);
         private long askedRound = NO_ROUND;
         private @Nullable Beat beat;
 
@@ -162,11 +205,11 @@ public final class Confirmations {
             }
         }
 
-        void onPromise(Promise promise) {
+        void onPromise(Promise promise, long time) {
             Beat asked = beat;
             if (asked != null && promise.sentNanos() - asked.afterNanos() > 0) {
                 beat = null;
-                onAnswer(new PromiseAnswer(promise.incarnation(), asked.round(), promise.epoch()));
+                onAnswer(new PromiseAnswer(promise.incarnation(), asked.round(), promise.epoch(), time));
             }
         }
 

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes of a read's keys that were in flight when it arrived. The read waits for those and for no later one, so a
+ * The writes of a read's keys that were in flight when its lease was confirmed. The read waits for those and for no later one, so a
  * stream of writes cannot starve it. One thread at a time uses it.
  */
 final class EarlierWrites {

@@ -13,9 +13,10 @@ import java.util.function.LongUnaryOperator;
  *
  * @param notBefore a timestamp that the clock must reach first, or 0
  * @param patience for how long it waits for keys that transactions hold
+ * @param round of {@link Confirmations} in which its client's write arrived. It is stamped only once that has told the time
  * @param hasTurn whether it has waited already, so that it goes before those who still do
  */
-public record Proposal(LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper, boolean hasTurn) {
+public record Proposal(LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper, long round, boolean hasTurn) {
     /** For one that holds nothing for which others could be waiting. */
     public static final Duration PATIENT = Duration.ofSeconds(2);
 
@@ -33,8 +34,13 @@ public record Proposal(LogCommand.Routed command, long notBefore, Duration patie
         this(command, notBefore, PATIENT, Stamper.PLAIN);
     }
 
+    /** For a step whose stamp is no write's timestamp, so that a low one does no harm. */
     public Proposal(LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper) {
-        this(command, notBefore, patience, stamper, false);
+        this(command, notBefore, patience, stamper, Confirmations.NO_ROUND);
+    }
+
+    public Proposal(LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper, long round) {
+        this(command, notBefore, patience, stamper, round, false);
     }
 
     /** The command must have one. */
@@ -44,11 +50,11 @@ public record Proposal(LogCommand.Routed command, long notBefore, Duration patie
 
     /** With its watches resolved. If it meets a hold they must be looked up again, so it does not wait. */
     Proposal resolved(Write write) {
-        return new Proposal(((LogCommand.OfWrite) command).with(write), notBefore, Duration.ZERO, stamper, hasTurn);
+        return new Proposal(((LogCommand.OfWrite) command).with(write), notBefore, Duration.ZERO, stamper, round, hasTurn);
     }
 
     Proposal inItsTurn() {
-        return new Proposal(command, notBefore, Duration.ZERO, stamper, true);
+        return new Proposal(command, notBefore, Duration.ZERO, stamper, round, true);
     }
 
     /** A prepare's has the keys that it only reads too, so that it queues behind a write that waits for them. */

@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import org.jspecify.annotations.Nullable;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Validity;
 import io.stillframe.protocol.Version;
@@ -11,6 +12,7 @@ import java.util.List;
  * A read, with what was noted as it arrived.
  *
  * @param passed what the clock showed before the earlier writes were looked up, if the answer is to state its validity
+ * @param earlier null until they have been looked up, which follows the confirmation
  * @param outlines whether the values may be left out, so that their size does not matter
  * @param arrivedBy cluster time had not passed this when the read arrived
  * @param round in which its leases must be upheld; see {@link Confirmations}
@@ -18,12 +20,16 @@ import java.util.List;
 record Read(
         Request request,
         ClusterClock.Passed passed,
-        EarlierWrites earlier,
+        @Nullable EarlierWrites earlier,
         boolean outlines,
         long arrivedBy,
         long round) {
-    Read(Request request, ClusterClock.Passed passed, EarlierWrites earlier, boolean outlines, long round) {
+    Read(Request request, ClusterClock.Passed passed, @Nullable EarlierWrites earlier, boolean outlines, long round) {
         this(request, passed, earlier, outlines, Long.MAX_VALUE, round);
+    }
+
+    Read after(@Nullable EarlierWrites writes) {
+        return new Read(request, passed, writes, outlines, arrivedBy, round);
     }
 
     /** It must wait for the transactions that may commit at or below this. */

@@ -1,5 +1,7 @@
 package io.stillframe.range.serve;
 
+import static java.util.Objects.requireNonNullElseGet;
+import static java.util.Objects.requireNonNull;
 import io.stillframe.environment.Knob;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -84,7 +86,7 @@ final class ReadPath {
         }
         // What is sealed is the same under any leader.
         long round = Read.sealNeededBy(request) == 0 ? confirmations.round() : Confirmations.NO_ROUND;
-        serveAt(replica, new Read(request, passed, EarlierWrites.of(request, replica, replicas), false, round), caller);
+        serveAt(replica, new Read(request, passed, null, false, round), caller);
     }
 
     private void serveAt(Replica replica, Read read, Consumer<Response> caller) {
@@ -118,16 +120,18 @@ final class ReadPath {
      */
     void lookUp(Replica replica, List<Key> keys, boolean afterEarlierWrites, Consumer<Response> reply) {
         Request get = new Request.Get(keys, Request.LATEST);
-        EarlierWrites earlier = afterEarlierWrites ? EarlierWrites.of(get, replica, replicas) : EarlierWrites.NONE;
+        EarlierWrites earlier = afterEarlierWrites ? null : EarlierWrites.NONE;
         start(replica, new Read(get, ClusterClock.Passed.NOTHING, earlier, true, Confirmations.NO_ROUND), null, reply);
     }
 
-    private void start(Replica replica, Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
-        // This comes first, since the earlier writes go on meanwhile.
-        if (awaitsConfirmations(replica, read, timer, reply)) {
+    private void start(Replica replica, Read arrived, @Nullable ReadTimer timer, Consumer<Response> reply) {
+        // This comes first. Until the clock has heard the round, a write without a mark may yet be stamped before the read arrived.
+        if (awaitsConfirmations(replica, arrived, timer, reply)) {
             return;
         }
-        Replica awaited = read.earlier().awaited();
+        EarlierWrites earlier = requireNonNullElseGet(arrived.earlier(), () -> EarlierWrites.of(arrived.request(), replica, replicas));
+        Read read = arrived.after(earlier);
+        Replica awaited = earlier.awaited();
         if (awaited != null) {
             room.admit(awaited, new AfterEarlierWrites(awaited, read, timer, reply));
         } else if (!reads.tryServe(replica, read, reply)) {
@@ -159,7 +163,7 @@ final class ReadPath {
         AtomicInteger left = new AtomicInteger(views.size());
         views.forEach(view -> confirmations.await(view, read.round(), () -> {
             if (left.decrementAndGet() == 0) {
-                home.execute(() -> startAgain(read, timer, reply));
+                home.execute(() -> startAgain(read.after(null), timer, reply));
             }
         }));
         return true;
@@ -176,8 +180,19 @@ final class ReadPath {
                 }
             }
         }
-        views.removeIf(view -> !confirmations.areAwaitedBy(view, read.round()));
+        views.removeIf(view -> !isAwaited(view, read.round()));
         return views;
+    }
+
+    /** A read needs no time, so it goes on if its followers could not tell it. */
+    private boolean isAwaited(ReplicaView view, long round) {
+        if (confirmations.areAwaitedBy(view, round)) {
+            return true;
+        }
+        if (round != Confirmations.NO_ROUND) {
+            confirmations.hearTime(view, round);
+        }
+        return false;
     }
 
     /**
@@ -205,7 +220,7 @@ final class ReadPath {
 
         @Override
         public boolean advance(Replica replica) {
-            if (read.earlier().awaited() == awaited) {
+            if (requireNonNull(read.earlier()).awaited() == awaited) {
                 return false;
             }
             home.execute(() -> startAgain(read, timer, reply));

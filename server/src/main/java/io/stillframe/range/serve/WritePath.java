@@ -31,6 +31,9 @@ final class WritePath {
     /** Each look at a stored value copies it, so a write that waits looks at a larger one only once. */
     private static final int SMALL_VALUE_BYTES = 64 << 10;
 
+    /** Longer than any round trip on which a lease can rest. */
+    private static final long TIME_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final LocalNode node;
     private final ClusterClock clock;
     private final ReplicaTable replicas;
@@ -41,6 +44,7 @@ final class WritePath {
     private final PerLoop<CommitWait> commitWaits;
     private final LostReplies lostReplies;
     private final PerLoop<Turns> turns;
+    private final PerLoop<StampLines> stampLines;
 
     WritePath(
             LocalNode node,
@@ -51,7 +55,8 @@ final class WritePath {
             LogRoom disk,
             PerLoop<CommitWait> commitWaits,
             LostReplies lostReplies,
-            PerLoop<Turns> turns) {
+            PerLoop<Turns> turns, PerLoop<StampLines> stampLines) {
+        this.stampLines = stampLines;
         this.turns = turns;
         this.node = node;
         this.clock = clock;
@@ -116,6 +121,8 @@ final class WritePath {
         private final boolean hasTurn;
         private final Duration patience;
         private final Proposal.Stamper stamper;
+        private final long round;
+        private final long beganNanos = node.loop().nanoTime();
         private WriteCost cost;
         private boolean mayCostLess;
         private long stamp;
@@ -134,6 +141,7 @@ final class WritePath {
             this.hasTurn = proposal.hasTurn();
             this.patience = proposal.patience();
             this.stamper = proposal.stamper();
+            this.round = proposal.round();
             if (routed instanceof LogCommand.OfWrite writing) {
                 earlyReads.start(writing.write());
             }
@@ -145,13 +153,25 @@ final class WritePath {
                 abandon();
                 return true;
             }
-            return replica.proposer() != null
-                    && replica.view().serves(key)
-                    && clock.mayStampWrites()
-                    && clock.stamp() >= notBefore
+            if (replica.proposer() == null || !replica.view().serves(key) || !clock.mayStampWrites()) {
+                return false;
+            }
+            if (!stampLines.of(replica).allow(replica, round)) {
+                awaitTime(replica);
+                return true;
+            }
+            return clock.stamp() >= notBefore
                     && hasDiskRoom(replica)
                     && !lacksRoomToQueue(replica.heldKeys())
                     && tryLog(replica);
+        }
+
+        private void awaitTime(Replica replica) {
+            if (node.loop().nanoTime() - beganNanos > TIME_PATIENCE_NANOS) {
+                abandon();
+            } else {
+                stampLines.of(replica).hold(replica, round, this);
+            }
         }
 
         private boolean hasDiskRoom(Replica replica) {
@@ -213,7 +233,7 @@ final class WritePath {
                 reply.accept(HeldKeys.REFUSAL);
             } else {
                 awaitTurn(
-                        new Proposal((LogCommand.Routed) LogCommand.decode(command), notBefore, patience, stamper),
+                        new Proposal((LogCommand.Routed) LogCommand.decode(command), notBefore, patience, stamper, round),
                         reply);
             }
         }

@@ -26,6 +26,9 @@ final class Transaction {
     final Key anchor;
     final Part whole;
 
+    /** In which it arrived. The followers tell the time for its decision while its parts are prepared. */
+    final long round;
+
     /** Lets its {@link Followers} go on. */
     final Runnable letFollow;
 
@@ -49,6 +52,7 @@ final class Transaction {
         this.anchor = attempt.routingKey();
         this.whole = Part.whole(attempt.write());
         this.reply = reply;
+        this.round = coordinator.requests.confirmations.round();
         this.lostBeforeNanos = coordinator.clock.lostNanos();
     }
 

@@ -102,6 +102,7 @@ final class Try implements Proposal.Stamper {
     }
 
     void begin() {
+        coordinator.requests.confirmations.await(began, transaction.round, () -> {});
         if (transaction.hasScans()) {
             spanCheck = new SpanCheck(coordinator, id, transaction, this::onSpansChecked);
             spanCheck.holdNext();
@@ -274,7 +275,7 @@ final class Try implements Proposal.Stamper {
             patient &= span.start().isBefore(transaction.anchor);
         }
         coordinator.requests.propose(
-                new Proposal(decision, above + 1, Participant.patience(patient), this),
+                new Proposal(decision, above + 1, Participant.patience(patient), this, transaction.round),
                 coordinator.room.takeRegardless(
                         id,
                         WriteCost.atMost(decision).heapBytes(),
