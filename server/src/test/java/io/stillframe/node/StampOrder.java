@@ -52,7 +52,7 @@ final class StampOrder {
     void checkGets() {
         for (Get get : gets) {
             assertThat(stamps.get(get.key()).subSet(get.shown(), false, Math.max(get.shown(), get.after()), true))
-                    .as("writes that a get missed, though they lie below one that was answered before it")
+                    .as("writes that %s missed, though they lie below one that was answered before it", get)
                     .isEmpty();
         }
     }

@@ -57,7 +57,7 @@ class OrderOfReadsTest {
         TestNode leader = cluster.leader("k");
         cluster.delay(Duration.ofMillis(50));
         cluster.send(leader, putting("k", "earlier"));
-        cluster.run(10);
+        cluster.run(110);
 
         assertThat(leader.ranges.latestAtHand(Key.of("k"))).isNull();
         CompletableFuture<Response> get = cluster.send(leader, TestCluster.latest("k"));

@@ -45,8 +45,10 @@ public final class PeerCodec {
         out.writeVarint(frame.logPosition()).writeVarint(frame.sentBytes()).writeVarint(frame.receivedBytes());
         out.writeList(frame.messages(), PeerCodec::writeMessage);
         out.writeList(frame.timelines(), ByteWriter::writeVarint);
-        if (frame.messages().size() == 1 && frame.messages().getFirst() instanceof PromiseAnswer answer) {
-            out.writeLong(answer.latest());
+        for (PeerMessage message : frame.messages()) {
+            if (message instanceof PromiseAnswer answer) {
+                out.writeLong(answer.latest());
+            }
         }
     }
 
@@ -61,12 +63,19 @@ public final class PeerCodec {
                 in.readVarint(),
                 in.readList(PeerCodec::readMessage),
                 in.readList(ByteReader::readVarint));
-        if (frame.messages().size() == 1 && frame.messages().getFirst() instanceof PromiseAnswer answer) {
-            // The bound follows the frame, where 0.7.1 does not look. That release tells only its lower bound.
-            long latest = in.hasMore() ? in.readLong() : frame.clock();
-            return frame.with(List.of(new PromiseAnswer(answer.incarnation(), answer.round(), answer.epoch(), latest)));
+        for (PeerMessage message : frame.messages()) {
+            if (message instanceof PromiseAnswer) {
+                return frame.with(frame.messages().stream().map(each -> withBound(each, frame, in)).toList());
+            }
         }
         return frame;
+    }
+
+    /** An answer's upper bound follows the frame, where 0.7.1 does not look. That release tells only its lower bound. */
+    private static PeerMessage withBound(PeerMessage message, PeerFrame frame, ByteReader rest) {
+        return message instanceof PromiseAnswer(long incarnation, long round, long epoch, long _)
+                ? new PromiseAnswer(incarnation, round, epoch, rest.hasMore() ? rest.readLong() : frame.clock())
+                : message;
     }
 
     private static void writeMessage(ByteWriter out, PeerMessage message) {

@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import java.time.Duration;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.raft.Lease;
 import io.stillframe.raft.Promises;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has followers confirm that a lease still held after a read arrived. The steady clock cannot show that: a machine may be
  * paused without its counting, and another node lead meanwhile. A promise that is still in its epoch has never lapsed, so its
- * giver has voted for nobody. One question thus serves all ranges and reads, and a peer is asked one at a time.
+ * giver has voted for nobody. One question thus serves all ranges and reads.
  *
  * <p>Each answer also tells the follower's upper bound on cluster time. A majority includes a node that missed no pause, unless
  * most did. So once the clock has {@linkplain #hearTime heard} those, it is right about all that arrived before the question.
@@ -36,6 +37,11 @@ public final class Confirmations {
 
     /** The round of a request that needs none. */
     public static final long NO_ROUND = 0;
+
+    /** While a question is unanswered, the next follows it no sooner than this. So only a slow link has several on their way. */
+    private static final long GAP_NANOS = Duration.ofMillis(1).dividedBy(4).toNanos();
+
+    private static final int UNANSWERED_MAX = 8;
 
     /** A question that any heartbeat which left after that time has asked. */
     private record Beat(long round, long afterNanos) {}
@@ -94,7 +100,7 @@ public final class Confirmations {
         begin(new Wait(view, round, false, then));
     }
 
-    /** Any thread. The same once {@link #hearTime} holds. A follower may not know the time, so the next tick ends it too. */
+    /** Any thread. The same once {@link #hearTime} holds. If the followers answer without a time, the next tick ends it. */
     void awaitTime(ReplicaView view, long round, Runnable then) {
         begin(new Wait(view, round, true, then));
     }
@@ -130,7 +136,7 @@ public final class Confirmations {
         List<Wait> all = waits;
         waits = new ArrayList<>();
         for (Wait wait : all) {
-            if (wait.isForTime) {
+            if (wait.isForTime && uphold(wait.view, wait.round)) {
                 wait.end();
             } else if (!wait.tryEnd()) {
                 waits.add(wait);
@@ -186,6 +192,8 @@ public final class Confirmations {
         private final List<Wait> unanswered = new ArrayList<>();
         private volatile PromiseAnswer last = new PromiseAnswer(0, NO_ROUND, Promises.NO_EPOCH, ClusterClock.UNKNOWN);
         private long askedRound = NO_ROUND;
+        private long askedNanos;
+        private int questions;
         private @Nullable Beat beat;
 
         Follower(int node) {
@@ -200,6 +208,7 @@ public final class Confirmations {
         void onAnswer(PromiseAnswer answer) {
             if (answer.round() > last.round()) {
                 last = answer;
+                questions = answer.round() >= askedRound ? 0 : questions - 1;
                 unanswered.removeIf(wait -> wait.tryEnd() || wait.round <= answer.round());
                 askIfDue();
             }
@@ -216,13 +225,16 @@ public final class Confirmations {
         void askAgain() {
             unanswered.removeIf(wait -> wait.then == null);
             askedRound = NO_ROUND;
+            questions = 0;
             askIfDue();
         }
 
         private void askIfDue() {
-            if (askedRound > last.round() || unanswered.isEmpty()) {
+            if (unanswered.isEmpty() || (askedRound > last.round() && !isWorthAnother())) {
                 return;
             }
+            questions++;
+            askedNanos = nodesLoop.nanoTime();
             if (peersKnowQuery.getAsBoolean()) {
                 outbox.sendNow(node, Lane.HEARTBEAT, new PromiseQuery(beginRound()));
             } else if (beat == null) {
@@ -230,6 +242,12 @@ public final class Confirmations {
                 beat = new Beat(beginRound(), liveness.lastBeatNanos(node));
                 nodesLoop.execute(() -> liveness.beatNow(node));
             }
+        }
+
+        private boolean isWorthAnother() {
+            return unanswered.getLast().round > askedRound
+                    && questions < UNANSWERED_MAX
+                    && nodesLoop.nanoTime() - askedNanos >= GAP_NANOS;
         }
 
         private long beginRound() {

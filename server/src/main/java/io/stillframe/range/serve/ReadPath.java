@@ -129,6 +129,10 @@ final class ReadPath {
         if (awaitsConfirmations(replica, arrived, timer, reply)) {
             return;
         }
+        if (arrived.earlier() == null && !isConfirmed(replica.view(), arrived)) {
+            room.submit(new PendingRead(arrived, reply));
+            return;
+        }
         EarlierWrites earlier = requireNonNullElseGet(arrived.earlier(), () -> EarlierWrites.of(arrived.request(), replica, replicas));
         Read read = arrived.after(earlier);
         Replica awaited = earlier.awaited();
@@ -180,19 +184,20 @@ final class ReadPath {
                 }
             }
         }
-        views.removeIf(view -> !isAwaited(view, read.round()));
+        views.removeIf(view -> isConfirmed(view, read) || !view.holdsLease());
         return views;
     }
 
-    /** A read needs no time, so it goes on if its followers could not tell it. */
-    private boolean isAwaited(ReplicaView view, long round) {
-        if (confirmations.areAwaitedBy(view, round)) {
+    /** If so, the clock has heard what its followers could tell of the time. */
+    private boolean isConfirmed(ReplicaView view, Read read) {
+        if (read.round() == Confirmations.NO_ROUND) {
             return true;
         }
-        if (round != Confirmations.NO_ROUND) {
-            confirmations.hearTime(view, round);
+        boolean upheld = confirmations.uphold(view, read.round());
+        if (upheld) {
+            confirmations.hearTime(view, read.round());
         }
-        return false;
+        return upheld;
     }
 
     /**
@@ -250,8 +255,17 @@ final class ReadPath {
         @Override
         boolean tryAt(Replica replica) {
             replica.seal(notBefore);
-            return awaitsConfirmations(replica, read, null, this::answer)
-                    || reads.tryServe(replica, read, this::answer);
+            if (awaitsConfirmations(replica, read, null, this::answer)) {
+                return true;
+            }
+            if (read.earlier() != null) {
+                return reads.tryServe(replica, read, this::answer);
+            }
+            boolean serves = replica.view().serves(key);
+            if (serves) {
+                start(replica, read, null, this::answer);
+            }
+            return serves;
         }
     }
 
