@@ -47,7 +47,7 @@ class HiddenPauseTest {
     void aLeaderThatMissedTheEndOfAnUpgradeAnswersNoGet() {
         List.of("", "", "").forEach(cluster::add);
         TestNode last = cluster.nodes.getLast();
-        last.release = Release.V0_7_0;
+        last.release = Release.V0_7_1;
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());

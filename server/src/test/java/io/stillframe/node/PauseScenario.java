@@ -70,7 +70,7 @@ public final class PauseScenario {
         }
         if (simulator.chance(0.3)) {
             simulator.count("unfinished upgrades");
-            simulator.pick(cluster.nodes).release = Release.V0_7_0;
+            simulator.pick(cluster.nodes).release = Release.V0_7_1;
         }
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));

@@ -169,7 +169,6 @@ final class Inbox {
                 case PeerMessage.Promise promise -> {
                     liveness.onPromise(frame, promise);
                     vouching.onAnswer(frame.from());
-                    confirmations.onPromise(frame.from(), promise, frame.clock());
                 }
                 case PeerMessage.PromiseQuery query -> liveness.onQuery(frame, query);
                 case PeerMessage.PromiseAnswer answer -> confirmations.onAnswer(frame.from(), answer);

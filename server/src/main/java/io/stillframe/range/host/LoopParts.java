@@ -209,13 +209,7 @@ final class LoopParts implements Replica.Events {
                 comparisons,
                 shared.background);
         AbsentRanges absent = new AbsentRanges(services, replicas.replay, tombstones, earlyProbes);
-        confirmations = new Confirmations(
-                services.loops().any().strand(),
-                loop,
-                shared.outbox,
-                liveness,
-                services.shared().clock(),
-                () -> config.hasReached(Release.V0_7_1));
+        confirmations = new Confirmations(services.loops().any().strand(), shared.outbox, services.shared().clock());
         inbox = new Inbox(
                 services,
                 replicas,

@@ -150,11 +150,6 @@ public final class Liveness implements Promises, Heartbeats {
         sendHeartbeat(peers.get(node));
     }
 
-    /** When the last heartbeat left for a node that has made a promise. A range loop may ask. */
-    public long lastBeatNanos(int node) {
-        return peers.get(node).beatNanos;
-    }
-
     @Override
     public boolean isPresentRun(int node, long incarnation) {
         return peers.get(node).incarnation == incarnation;
@@ -360,7 +355,6 @@ public final class Liveness implements Promises, Heartbeats {
         if (!diskCheck.isStale() && listener.isHealthy()) {
             Heartbeat heartbeat = new Heartbeat(
                     environment.steadyNanos(), environment.wallNanos(), peer.sharesRanges, listener.refusesLeases());
-            peer.beatNanos = heartbeat.sentNanos();
             outbox.sendNow(peer.id, Lane.HEARTBEAT, heartbeat);
         }
     }

@@ -27,9 +27,6 @@ final class Peer {
     long givenEpoch = Promises.NO_EPOCH;
     long givenUntilNanos;
 
-    /** When the last heartbeat left for it. */
-    long beatNanos;
-
     long incarnation;
 
     /** The run that the present one took over from. */

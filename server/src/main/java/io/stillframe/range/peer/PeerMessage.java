@@ -26,7 +26,7 @@ public sealed interface PeerMessage {
      */
     record Promise(long incarnation, long sentNanos, long epoch, long witnessed) implements PeerMessage {}
 
-    /** Confirms leases for reads, and the time for writes. It is sent only once every node runs 0.7.1 or later, and travels alone. */
+    /** Confirms leases for reads, and the time for writes. It travels alone. */
     sealed interface OfConfirmation extends PeerMessage {}
 
     /** Asks for the epoch of the receiver's promise, and does not renew it. */

@@ -4,9 +4,7 @@ import java.time.Duration;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.raft.Lease;
 import io.stillframe.raft.Promises;
-import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.Outbox;
-import io.stillframe.range.peer.PeerMessage.Promise;
 import io.stillframe.range.peer.PeerMessage.PromiseAnswer;
 import io.stillframe.range.peer.PeerMessage.PromiseQuery;
 import io.stillframe.range.peer.Peers.Lane;
@@ -16,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Questions are numbered. A request notes the next number, its <i>round</i>, and needs answers to that or later ones. Only the first
  * range loop and the node's loop change this. See {@code journal/confirmed-reads.md}.
- *
- * <p>Releases before 0.7.1 do not know the question. So until the upgrade has ended a heartbeat stands in for it, whose
- * answer names the same epoch, but stops all range loops at both ends.
  */
 public final class Confirmations {
 
@@ -43,15 +37,10 @@ public final class Confirmations {
 
     private static final int UNANSWERED_MAX = 8;
 
-    /** A question that any heartbeat which left after that time has asked. */
-    private record Beat(long round, long afterNanos) {}
-
-    private final Loop nodesLoop;
+    private final Loop loop;
     private final Outbox outbox;
-    private final Liveness liveness;
     private final ClusterClock clock;
     private final Intake intake;
-    private final BooleanSupplier peersKnowQuery;
     private final Map<Integer, Follower> followers = new ConcurrentHashMap<>();
     private List<Wait> waits = new ArrayList<>();
     private volatile long nextRound = NO_ROUND + 1;
@@ -59,13 +48,11 @@ public final class Confirmations {
     /** The clock stamps above this already. It spares most requests a write to memory that all threads share. */
     private volatile long heard;
 
-    public Confirmations(Loop loop, Loop nodesLoop, Outbox outbox, Liveness liveness, ClusterClock clock, BooleanSupplier peersKnowQuery) {
+    public Confirmations(Loop loop, Outbox outbox, ClusterClock clock) {
         this.clock = clock;
-        this.nodesLoop = nodesLoop;
+        this.loop = loop;
         this.outbox = outbox;
-        this.liveness = liveness;
         this.intake = new Intake(loop);
-        this.peersKnowQuery = peersKnowQuery;
     }
 
     /** Any thread. */
@@ -121,13 +108,6 @@ public final class Confirmations {
         Follower follower = followers.get(from);
         if (follower != null && answer.incarnation() == outbox.incarnation) {
             follower.onAnswer(answer);
-        }
-    }
-
-    public void onPromise(int from, Promise promise, long time) {
-        Follower follower = followers.get(from);
-        if (follower != null && promise.incarnation() == outbox.incarnation) {
-            follower.onPromise(promise, time);
         }
     }
 
@@ -194,7 +174,6 @@ public final class Confirmations {
         private long askedRound = NO_ROUND;
         private long askedNanos;
         private int questions;
-        private @Nullable Beat beat;
 
         Follower(int node) {
             this.node = node;
@@ -214,14 +193,6 @@ public final class Confirmations {
             }
         }
 
-        void onPromise(Promise promise, long time) {
-            Beat asked = beat;
-            if (asked != null && promise.sentNanos() - asked.afterNanos() > 0) {
-                beat = null;
-                onAnswer(new PromiseAnswer(promise.incarnation(), asked.round(), promise.epoch(), time));
-            }
-        }
-
         void askAgain() {
             unanswered.removeIf(wait -> wait.then == null);
             askedRound = NO_ROUND;
@@ -234,26 +205,16 @@ public final class Confirmations {
                 return;
             }
             questions++;
-            askedNanos = nodesLoop.nanoTime();
-            if (peersKnowQuery.getAsBoolean()) {
-                outbox.sendNow(node, Lane.HEARTBEAT, new PromiseQuery(beginRound()));
-            } else if (beat == null) {
-                // If this one is lost, the regular heartbeats ask again.
-                beat = new Beat(beginRound(), liveness.lastBeatNanos(node));
-                nodesLoop.execute(() -> liveness.beatNow(node));
-            }
+            askedNanos = loop.nanoTime();
+            askedRound = nextRound;
+            nextRound = askedRound + 1;
+            outbox.sendNow(node, Lane.HEARTBEAT, new PromiseQuery(askedRound));
         }
 
         private boolean isWorthAnother() {
             return unanswered.getLast().round > askedRound
                     && questions < UNANSWERED_MAX
-                    && nodesLoop.nanoTime() - askedNanos >= GAP_NANOS;
-        }
-
-        private long beginRound() {
-            askedRound = nextRound;
-            nextRound = askedRound + 1;
-            return askedRound;
+                    && loop.nanoTime() - askedNanos >= GAP_NANOS;
         }
     }
 }

@@ -6,9 +6,10 @@
  * Every read and write takes effect at one moment of cluster time, between its arrival and its answer.
  *
  * <ol>
- *   <li>A write is marked, then stamped at the clock's upper bound, and answered once the lower bound has passed its stamp.
- *   <li>A read of the newest state notes its keys' marks as it arrives, waits until those are applied, and has followers confirm the
- *       lease. So it has every write that is stamped up to its arrival. It is answered once its versions have passed too.
+ *   <li>A write waits until followers have told the time. It is marked, then stamped at the clock's upper bound, and answered
+ *       once the lower bound has passed its stamp.
+ *   <li>A read of the newest state has followers confirm the lease and tell the time, then notes its keys' marks, and waits until
+ *       those are applied. So it has every write that is stamped up to its arrival. It is answered once its versions have passed too.
  *   <li>"Now" is at or above the newest stamp that a leaseholder has logged, and is shown once it has passed for good. A
  *       read as of a timestamp waits for a seal.
  *   <li>Only {@link io.stillframe.range.replica.WriteMarks} knows of writes in flight. Exports never wait for it, and
@@ -26,7 +27,7 @@
  *   <tr><td>What a read shows, and for how long that holds</td><td>{@code Reads}, {@code SnapshotGet}, {@code Read}</td></tr>
  *   <tr><td>When a get shows that a key has expired</td><td>{@code Expiry}</td></tr>
  *   <tr><td>Conditions that only the leader can evaluate</td><td>{@code Watches}</td></tr>
- *   <tr><td>When a write may be logged, or answered</td><td>{@code WritePath}</td></tr>
+ *   <tr><td>When a write may be logged, or answered</td><td>{@code WritePath}, {@code StampLines}</td></tr>
  *   <tr><td>What a write does</td><td>{@code range.state}</td></tr>
  *   <tr><td>When any answer may be revealed</td><td>{@code CommitWait}</td></tr>
  *   <tr><td>When the time may be revealed</td><td>{@code Present}</td></tr>

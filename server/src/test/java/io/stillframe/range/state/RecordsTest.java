@@ -45,6 +45,16 @@ class RecordsTest {
     /** Whether to make only what the positional form can hold. */
     private boolean positional;
 
+    @Test
+    void anAnswerWithoutAnUpperBoundTellsItsFramesClock() {
+        PeerMessage sent = new PeerMessage.PromiseAnswer(8, 9, 10, 11);
+        ByteWriter out = new ByteWriter(0);
+        PeerCodec.write(out, new PeerFrame(1, 2, 3, 4, 5, 6, List.of(sent), List.of(7L)));
+        byte[] asOf071 = Arrays.copyOf(out.toBytes(), out.toBytes().length - Long.BYTES);
+
+        assertThat(PeerCodec.read(asOf071).messages()).containsExactly(new PeerMessage.PromiseAnswer(8, 9, 10, 3));
+    }
+
     @RepeatedTest(ROUNDS)
     void everyPeerMessageLeavesTheNextOneUnread(RepetitionInfo round) {
         random.setSeed(round.getCurrentRepetition());
