@@ -1,6 +1,5 @@
 package io.stillframe.node;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import io.stillframe.protocol.Write;
 import io.stillframe.range.Ranges;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,7 +44,8 @@ public final class PauseScenario {
     public PauseScenario(Simulator simulator) {
         this.simulator = simulator;
         cluster = new TestCluster(simulator);
-        order = new StampOrder(simulator, Stream.of("b", "i", "q", "y").map(Key::of).toList());
+        order = new StampOrder(
+                simulator, Stream.of("b", "i", "q", "y").map(Key::of).toList());
     }
 
     public void run() {
@@ -79,8 +80,11 @@ public final class PauseScenario {
         if (cluster.nodes.size() == 5 && simulator.chance(0.5)) {
             simulator.count("ranges of five");
             cluster.set("replication.factor", "5");
-            cluster.eventually("five replicas", () -> cluster.status().metaVoters().size() == 5
-                    && cluster.ranges().stream().allMatch(range -> range.replicas().size() == 5));
+            cluster.eventually(
+                    "five replicas",
+                    () -> cluster.status().metaVoters().size() == 5
+                            && cluster.ranges().stream()
+                                    .allMatch(range -> range.replicas().size() == 5));
             minority = 2;
         }
         cluster.call(new Admin.SpreadRanges(KEYS.subList(1, KEYS.size())));
@@ -89,7 +93,10 @@ public final class PauseScenario {
 
     /** A node that hears only some of its peers learns the time, but perhaps not of its successor. */
     private void pause(long nanos) {
-        List<TestNode> victims = Stream.generate(() -> simulator.pick(cluster.nodes)).limit(minority).distinct().toList();
+        List<TestNode> victims = Stream.generate(() -> simulator.pick(cluster.nodes))
+                .limit(minority)
+                .distinct()
+                .toList();
         // The pause meets these requests at any of their steps.
         victims.forEach(order::probe);
         cluster.runFor(Duration.ofNanos(simulator.between(Duration.ZERO, Duration.ofMillis(2))));

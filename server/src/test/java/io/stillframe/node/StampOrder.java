@@ -68,7 +68,8 @@ final class StampOrder {
 
     private void write(TestNode node, List<Key> written) {
         long after = newestAnswered;
-        List<Step> steps = written.stream().<Step>map(key -> Step.put(key, new byte[1])).toList();
+        List<Step> steps =
+                written.stream().<Step>map(key -> Step.put(key, new byte[1])).toList();
         Write write = new Write(List.of(), steps, false).withAnchor(written.getFirst());
         send(node, new Request.Attempt(++sessions, 1, 0, node.node.now(), 0, new long[0], write), response -> {
             if (response instanceof Response.Written done) {

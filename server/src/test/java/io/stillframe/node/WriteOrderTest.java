@@ -303,13 +303,15 @@ class WriteOrderTest {
         Key beyond = Key.of("zenith");
         cluster.call(new Admin.SplitRanges(List.of(beyond)));
         cluster.runFor(Duration.ofSeconds(2));
-        List<Step> steps = List.of(Step.put(YONDER, new byte[1]), Step.put(asTransaction ? beyond : YONDER, new byte[1]));
+        List<Step> steps =
+                List.of(Step.put(YONDER, new byte[1]), Step.put(asTransaction ? beyond : YONDER, new byte[1]));
 
         long earlier = writeWestDuringPauseOfYonder(Duration.ofMillis(300));
 
         Write write = new Write(List.of(), steps, false);
         Request later = new Request.Attempt(++sessions, 1, 0, yonder.node.now(), 0, new long[0], write);
-        assertThat(((Response.Written) cluster.result(send(yonder, later))).timestamp()).isGreaterThan(earlier);
+        assertThat(((Response.Written) cluster.result(send(yonder, later))).timestamp())
+                .isGreaterThan(earlier);
     }
 
     @Test
@@ -346,7 +348,8 @@ class WriteOrderTest {
         node.freezeUnseen(Duration.ofSeconds(3));
         single.runFor(Duration.ofSeconds(3));
 
-        assertThat(single.result(single.newClient(node).put(YONDER, new byte[1]))).isGreaterThan(earlier);
+        assertThat(single.result(single.newClient(node).put(YONDER, new byte[1])))
+                .isGreaterThan(earlier);
     }
 
     /** It returns as the node wakes. */

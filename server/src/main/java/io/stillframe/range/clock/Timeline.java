@@ -179,7 +179,9 @@ final class Timeline {
      */
     private void adopt(Bounds relayed) {
         Bounds known = bounds(relayed.atNanos());
-        if (known == null || relayed.width() < known.width() / 2 || relayed.intersection(known).width() < 0) {
+        if (known == null
+                || relayed.width() < known.width() / 2
+                || relayed.intersection(known).width() < 0) {
             narrow(relayed);
         }
     }

@@ -209,7 +209,10 @@ final class LoopParts implements Replica.Events {
                 comparisons,
                 shared.background);
         AbsentRanges absent = new AbsentRanges(services, replicas.replay, tombstones, earlyProbes);
-        confirmations = new Confirmations(services.loops().any().strand(), shared.outbox, services.shared().clock());
+        confirmations = new Confirmations(
+                services.loops().any().strand(),
+                shared.outbox,
+                services.shared().clock());
         inbox = new Inbox(
                 services,
                 replicas,

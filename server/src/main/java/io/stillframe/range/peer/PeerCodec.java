@@ -1,10 +1,9 @@
 package io.stillframe.range.peer;
 
-import io.stillframe.range.clock.ClusterClock;
-import java.util.List;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Codec;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.peer.PeerMessage.CopyFile;
 import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
@@ -65,7 +64,9 @@ public final class PeerCodec {
                 in.readList(ByteReader::readVarint));
         for (PeerMessage message : frame.messages()) {
             if (message instanceof PromiseAnswer) {
-                return frame.with(frame.messages().stream().map(each -> withBound(each, frame, in)).toList());
+                return frame.with(frame.messages().stream()
+                        .map(each -> withBound(each, frame, in))
+                        .toList());
             }
         }
         return frame;

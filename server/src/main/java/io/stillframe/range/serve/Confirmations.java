@@ -1,15 +1,15 @@
 package io.stillframe.range.serve;
 
-import java.time.Duration;
-import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.raft.Lease;
 import io.stillframe.raft.Promises;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.peer.Outbox;
 import io.stillframe.range.peer.PeerMessage.PromiseAnswer;
 import io.stillframe.range.peer.PeerMessage.PromiseQuery;
 import io.stillframe.range.peer.Peers.Lane;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -16,7 +16,8 @@ import java.util.function.LongUnaryOperator;
  * @param round of {@link Confirmations} in which its client's write arrived. It is stamped only once that has told the time
  * @param hasTurn whether it has waited already, so that it goes before those who still do
  */
-public record Proposal(LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper, long round, boolean hasTurn) {
+public record Proposal(
+        LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper, long round, boolean hasTurn) {
     /** For one that holds nothing for which others could be waiting. */
     public static final Duration PATIENT = Duration.ofSeconds(2);
 
@@ -50,7 +51,8 @@ public record Proposal(LogCommand.Routed command, long notBefore, Duration patie
 
     /** With its watches resolved. If it meets a hold they must be looked up again, so it does not wait. */
     Proposal resolved(Write write) {
-        return new Proposal(((LogCommand.OfWrite) command).with(write), notBefore, Duration.ZERO, stamper, round, hasTurn);
+        return new Proposal(
+                ((LogCommand.OfWrite) command).with(write), notBefore, Duration.ZERO, stamper, round, hasTurn);
     }
 
     Proposal inItsTurn() {

@@ -1,12 +1,12 @@
 package io.stillframe.range.serve;
 
-import org.jspecify.annotations.Nullable;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Validity;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.ReplicaTable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read, with what was noted as it arrived.

@@ -1,7 +1,8 @@
 package io.stillframe.range.serve;
 
-import static java.util.Objects.requireNonNullElseGet;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.stillframe.environment.Knob;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -125,7 +126,8 @@ final class ReadPath {
     }
 
     private void start(Replica replica, Read arrived, @Nullable ReadTimer timer, Consumer<Response> reply) {
-        // This comes first. Until the clock has heard the round, a write without a mark may yet be stamped before the read arrived.
+        // This comes first. Until the clock has heard the round, a write without a mark may yet be stamped before the
+        // read arrived.
         if (awaitsConfirmations(replica, arrived, timer, reply)) {
             return;
         }
@@ -133,7 +135,8 @@ final class ReadPath {
             room.submit(new PendingRead(arrived, reply));
             return;
         }
-        EarlierWrites earlier = requireNonNullElseGet(arrived.earlier(), () -> EarlierWrites.of(arrived.request(), replica, replicas));
+        EarlierWrites earlier =
+                requireNonNullElseGet(arrived.earlier(), () -> EarlierWrites.of(arrived.request(), replica, replicas));
         Read read = arrived.after(earlier);
         Replica awaited = earlier.awaited();
         if (awaited != null) {

@@ -1,6 +1,7 @@
 package io.stillframe.range.serve;
 
 import static java.util.Objects.requireNonNull;
+
 import io.stillframe.range.replica.Replica;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -55,7 +55,8 @@ final class WritePath {
             LogRoom disk,
             PerLoop<CommitWait> commitWaits,
             LostReplies lostReplies,
-            PerLoop<Turns> turns, PerLoop<StampLines> stampLines) {
+            PerLoop<Turns> turns,
+            PerLoop<StampLines> stampLines) {
         this.stampLines = stampLines;
         this.turns = turns;
         this.node = node;
@@ -233,7 +234,8 @@ final class WritePath {
                 reply.accept(HeldKeys.REFUSAL);
             } else {
                 awaitTurn(
-                        new Proposal((LogCommand.Routed) LogCommand.decode(command), notBefore, patience, stamper, round),
+                        new Proposal(
+                                (LogCommand.Routed) LogCommand.decode(command), notBefore, patience, stamper, round),
                         reply);
             }
         }
