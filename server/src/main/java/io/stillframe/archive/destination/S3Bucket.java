@@ -79,6 +79,9 @@ final class S3Bucket implements AutoCloseable {
         try {
             return request.apply(client());
         } catch (S3Exception e) {
+            if (S3Errors.mayBlameCredentials(action, e)) {
+                clients.doubtCredentials();
+            }
             throw S3Errors.refusal(action, addressOf(name), e);
         } catch (SdkException | UncheckedIOException | IllegalStateException e) {
             // The last is how the SDK reports a credential process that failed, or a closed connection pool.

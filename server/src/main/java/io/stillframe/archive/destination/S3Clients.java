@@ -6,14 +6,11 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -69,18 +66,18 @@ final class S3Clients {
     /** With this process's settings and credentials, which are not looked for yet. */
     static S3Clients ofProcess(S3Location location) {
         AwsHttpService.install();
-        AwsCredentialsProvider credentials = location.profile() == null
-                ? DefaultCredentialsProvider.builder().build()
-                : ProfileCredentialsProvider.builder()
-                        .profileFile(ProfileFile::defaultProfileFile)
-                        .profileName(location.profile())
-                        .build();
-        return new S3Clients(
-                location,
-                credentials,
-                Timeouts.DEFAULT,
-                Transport.HTTP,
-                () -> AwsSettings.ofProcess(location.profile()));
+        SharedCredentials credentials = SharedCredentials.of(location.profile());
+        return new S3Clients(location, credentials, Timeouts.DEFAULT, Transport.HTTP, () -> {
+            AwsSettings found = AwsSettings.ofProcess(location.profile());
+            credentials.follow(found.profiles());
+            return found;
+        });
+    }
+
+    void doubtCredentials() {
+        if (credentials instanceof SharedCredentials shared) {
+            shared.doubt();
+        }
     }
 
     /** Fails if there are no credentials or no region. Looking for them may block. */

@@ -66,6 +66,8 @@ final class S3Errors {
             "SlowDown",
             "TokenRefreshRequired");
 
+    private static final Set<String> CREDENTIAL_CODES = Set.of("ExpiredToken", "InvalidToken", "TokenRefreshRequired");
+
     private static final Pattern KMS_RIGHT = Pattern.compile("\\bkms:[A-Z][A-Za-z]+");
     private static final Pattern EXPECTED_REGION = Pattern.compile("expecting '([\\w-]+)'");
     private static final int CAUSES_MAX = 16;
@@ -127,6 +129,14 @@ final class S3Errors {
                 || PASSING_STATUSES.contains(answer.status())
                 || error.isThrottlingException()
                 || PASSING_CODES.contains(answer.code());
+    }
+
+    /** Keys often lack the other rights on purpose. */
+    static boolean mayBlameCredentials(Action action, S3Exception error) {
+        Answer answer = Answer.of(error);
+        return CREDENTIAL_CODES.contains(answer.code())
+                || (answer.status() == 403
+                        && Set.of(Action.READ, Action.LIST, Action.WRITE).contains(action));
     }
 
     /** Whether a request for a lock was answered with the news that there is none, or can be none. */

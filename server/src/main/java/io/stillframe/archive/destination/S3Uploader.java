@@ -38,8 +38,13 @@ final class S3Uploader implements AutoCloseable {
     void put(PutObjectRequest file, List<byte[]> parts, UploadLimits limits) {
         S3Body body = new S3Body(parts, limits.bytesPerSecond());
         Checksums checksums = body.bytes() < LARGE_FILE_BYTES ? Checksums.MD5 : forLargeFiles;
-        if (checksums == Checksums.MD5 || !tryWithCrc32c(file, body, limits, checksums == Checksums.BOTH)) {
-            send(file.toBuilder().contentMD5(body.md5()), body, limits);
+        if (checksums != Checksums.MD5 && tryWithCrc32c(file, body, limits, checksums == Checksums.BOTH)) {
+            return;
+        }
+        send(file.toBuilder().contentMD5(body.md5()), body, limits);
+        // Only now is the checksum known to be what the store objected to.
+        if (checksums != Checksums.MD5) {
+            forLargeFiles = Checksums.MD5;
         }
     }
 
@@ -61,10 +66,9 @@ final class S3Uploader implements AutoCloseable {
             forLargeFiles = confirmed ? Checksums.CRC32C : Checksums.MD5;
             return confirmed || alsoMd5;
         } catch (S3Exception e) {
-            if (!STATUSES_FOR_UNKNOWN_HEADERS.contains(e.statusCode())) {
+            if (!STATUSES_FOR_UNKNOWN_HEADERS.contains(e.statusCode()) || S3Errors.mayPass(e)) {
                 throw e;
             }
-            forLargeFiles = Checksums.MD5;
             return false;
         }
     }

@@ -150,6 +150,23 @@ class S3AnswersTest {
         assertThat(String.join(" ", sent)).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"ExpiredToken", "InvalidToken"})
+    void aRefusalForAnotherCauseDoesNotEndTheQuickerChecksum(String code) {
+        handler = exchange -> answer(exchange, 400, "<Error><Code>" + code + "</Code></Error>");
+        assertThatThrownBy(() -> destination.putInExistingFolder("data/a/first", ZEROS, UploadLimits.patient(0)))
+                .hasMessageContaining(code);
+        List<String> sent = new CopyOnWriteArrayList<>();
+        handler = exchange -> {
+            sent.add(exchange.getRequestHeaders().getFirst("x-amz-checksum-crc32c"));
+            answer(exchange, 200, "");
+        };
+
+        destination.putInExistingFolder("data/a/first", ZEROS, UploadLimits.patient(0));
+
+        assertThat(sent).containsExactly(ZEROS_CRC32C);
+    }
+
     @Test
     void anUploadKeepsToItsRate() {
         handler = exchange -> answer(exchange, 200, "");
