@@ -14,9 +14,19 @@ import org.jspecify.annotations.Nullable;
  * refusal it is opened again, since its key file may hold another key by now.
  */
 public final class OpenCollection implements AutoCloseable {
+    /** Its users are the calls under way, and this object until it lets go. */
+    private static final class Opening {
+        private final CompletableFuture<Archive> archive;
+        private int users = 1;
+
+        Opening(CompletableFuture<Archive> archive) {
+            this.archive = archive;
+        }
+    }
+
     private final Archives archives;
     private final Location location;
-    private @Nullable CompletableFuture<Archive> opened;
+    private @Nullable Opening opened;
     private boolean closed;
 
     public OpenCollection(Archives archives, Location location) {
@@ -32,15 +42,18 @@ public final class OpenCollection implements AutoCloseable {
         if (closed) {
             return Futures.failed(ErrorCode.UNAVAILABLE, "the collection has been closed");
         }
-        if (opened == null || opened.isCompletedExceptionally()) {
-            opened = archives.open(location);
+        if (opened == null || opened.archive.isCompletedExceptionally()) {
+            opened = new Opening(archives.open(location));
         }
-        CompletableFuture<Archive> used = opened;
-        return used.thenCompose(archive -> archives.blocking(location).call(() -> work.apply(archive)))
+        Opening used = opened;
+        used.users++;
+        return used.archive
+                .thenCompose(archive -> archives.blocking(location).call(() -> work.apply(archive)))
                 .whenComplete((_, failure) -> {
                     if (failure != null && Trouble.of(failure).fatal() && opened == used) {
                         release();
                     }
+                    leave(used);
                 });
     }
 
@@ -54,8 +67,8 @@ public final class OpenCollection implements AutoCloseable {
 
     /** Changes whenever a call gets anywhere with its reading. */
     public long bytesRead() {
-        return opened != null && opened.state() == Future.State.SUCCESS
-                ? opened.resultNow().bytesRead()
+        return opened != null && opened.archive.state() == Future.State.SUCCESS
+                ? opened.archive.resultNow().bytesRead()
                 : 0;
     }
 
@@ -67,8 +80,14 @@ public final class OpenCollection implements AutoCloseable {
 
     private void release() {
         if (opened != null) {
-            archives.close(location, opened);
+            leave(opened);
             opened = null;
+        }
+    }
+
+    private void leave(Opening opening) {
+        if (--opening.users == 0) {
+            archives.close(location, opening.archive);
         }
     }
 }
