@@ -1,14 +1,35 @@
 # Example Prometheus rules. They assume that one scrape job, named stillframe, holds one cluster's nodes.
 # Every node reports the stillframe_cluster_* metrics, so those rules take the maximum.
+# While those metrics are absent their rules are silent, and StillframeMetadataDown or StillframeClusterSilent pages.
+# "promtool test rules alerts-test.yml" tests them.
 groups:
   - name: stillframe
     rules:
       - alert: StillframeBackupOverdue
-        expr: time() - max by (job, schedule) (stillframe_cluster_schedule_last_success_timestamp_seconds > 0) > 3 * 3600
+        expr: max by (job, schedule) (stillframe_cluster_schedule_overdue_seconds) > 3 * 3600
         labels: { severity: page }
         annotations:
-          summary: "Schedule {{ $labels.schedule }}'s newest backup is {{ $value | humanizeDuration }} old"
-          description: "The limit suits hourly backups. 'stillframe job list' shows what the jobs wait for."
+          summary: "Schedule {{ $labels.schedule }}'s next backup has been due for {{ $value | humanizeDuration }}"
+          description: "'stillframe job list' shows what it waits for. Without incrementals, set the limit above the time that a full takes."
+      - alert: StillframeNoBackups
+        expr: >-
+          (max by (job) (stillframe_cluster_last_backup_timestamp_seconds) == 0
+            or time() - max by (job) (stillframe_cluster_last_backup_timestamp_seconds) > 25 * 3600)
+          unless on (job) stillframe_cluster_schedule_missed
+          unless on (job) stillframe_cluster_backups_stopped > 0
+          unless on (job) stillframe_cluster_standby_lag_seconds + stillframe_cluster_standby_loading > 0
+        for: 3h
+        labels: { severity: page }
+        annotations:
+          summary: "The cluster is no standby, and has neither a schedule nor a backup of the last day"
+          description: "Run 'stillframe schedule create'."
+      - alert: StillframeNoFirstBackup
+        expr: max by (job) (stillframe_cluster_last_backup_timestamp_seconds) == 0 and on (job) stillframe_cluster_schedule_missed
+        for: 25h
+        labels: { severity: page }
+        annotations:
+          summary: "The cluster has had a schedule for a day, and has no backup yet"
+          description: "If its first run is far off, take one with 'stillframe backup create'."
       - alert: StillframeBackupMissed
         expr: max by (job, schedule) (stillframe_cluster_schedule_missed) > 0
         for: 5m
@@ -16,6 +37,13 @@ groups:
         annotations:
           summary: "Schedule {{ $labels.schedule }} missed a backup"
           description: "'stillframe schedule list' gives the reason."
+      - alert: StillframeScheduleWarns
+        expr: max by (job, schedule) (stillframe_cluster_schedule_warnings) > 0 unless on (job, schedule) stillframe_cluster_schedule_missed > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Schedule {{ $labels.schedule }} has a gap, has found damage, or cannot prune, fold or merge"
+          description: "'stillframe schedule list' says which, and what to do."
       - alert: StillframeContinuousBackupBehind
         expr: max by (job, schedule) (stillframe_cluster_schedule_lag_seconds) > 60
         for: 1m
@@ -30,6 +58,20 @@ groups:
         annotations:
           summary: "The standby is {{ $value | humanizeDuration }} behind"
           description: "The limit suits continuous backup. If 'stillframe status' has no warning, look at the source."
+      - alert: StillframeStandbyNotLoaded
+        expr: max by (job) (stillframe_cluster_standby_loading) > 0
+        for: 3h
+        labels: { severity: page }
+        annotations:
+          summary: "The standby has yet to load its first state"
+          description: "'stillframe job list' shows what it waits for. Set the limit above the time that a restore takes."
+      - alert: StillframeStandbyFailed
+        expr: max by (job) (stillframe_cluster_standby_failed) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The standby's job has failed, so it follows nothing"
+          description: "'stillframe job list' gives the reason."
       - alert: StillframeStandbyNeedsKey
         expr: max by (job) (stillframe_cluster_standby_needs_key) > 0
         for: 1m
@@ -43,7 +85,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The cluster has stopped being backed up"
-          description: "Its schedules are paused or dropped, or it was restored and has none. 'stillframe status' says which."
+          description: "Its schedules, or all that run at least daily, are paused or dropped. Or it was restored and has none. 'stillframe status' says which."
       - alert: StillframeHistoryHeldTooLong
         expr: max by (job) (stillframe_cluster_history_held_seconds) > 24 * 3600
         labels: { severity: ticket }
@@ -75,6 +117,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No node reaches a metadata leader, so backups and repairs have stopped"
+      - alert: StillframeClusterSilent
+        expr: absent(stillframe_cluster_nodes{job="stillframe"}) unless on (job) stillframe_metadata_up
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No node can be scraped, so no other rule can fire"
+          description: "All nodes are down or cut off, a certificate has expired, or the scrape job is gone."
       - alert: StillframeWaitingForPeer
         expr: stillframe_awaited_nodes > 0
         labels: { severity: page }
@@ -82,11 +131,21 @@ groups:
           summary: "Replicas on {{ $labels.instance }} wait for a missing node, and only an operator can do without it"
           description: "'stillframe status' names the node. Start it, or run 'stillframe node lost ID'."
       - alert: StillframeWritesSlow
-        expr: histogram_quantile(0.99, rate(stillframe_write_duration_seconds_bucket[1m])) > 0.05
+        expr: histogram_quantile(0.99, rate(stillframe_write_duration_seconds_bucket[2m])) > 0.05
         for: 5m
         labels: { severity: page }
         annotations:
           summary: "Write p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+      # With no write answered there is no p99, and the rule above is silent.
+      - alert: StillframeWritesRefused
+        expr: >-
+          sum by (job) (rate(stillframe_request_errors_total{code=~"UNAVAILABLE|OVERLOADED|UNKNOWN|DISK_FULL"}[2m])) > 0
+          unless sum by (job) (rate(stillframe_write_duration_seconds_count[2m])) > 0
+          unless on (job) stillframe_cluster_standby_lag_seconds + stillframe_cluster_standby_loading > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Requests are being refused, and no write succeeds"
       - alert: StillframeNodeDown
         expr: up{job="stillframe"} == 0 or stillframe_serving == 0
         for: 5m

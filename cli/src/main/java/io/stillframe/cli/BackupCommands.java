@@ -3,21 +3,17 @@ package io.stillframe.cli;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
-import io.stillframe.archive.IncompleteBackups;
-import io.stillframe.archive.MergeProofs;
 import io.stillframe.archive.Ownership;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.Proof;
 import io.stillframe.archive.Verification;
-import io.stillframe.archive.format.BackupSummary;
-import io.stillframe.archive.format.MergeId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobCalls.CreateBackup;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.protocol.Json;
-import io.stillframe.protocol.Timestamp;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.protocol.Version;
 import java.io.IOException;
@@ -29,10 +25,8 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -47,10 +41,12 @@ import picocli.CommandLine.Parameters;
             BackupCommands.Create.class,
             MergeCommand.class,
             WorkerCommand.class,
-            BackupCommands.ListBackups.class,
+            ListBackupsCommand.class,
             BackupCommands.Verify.class,
             BackupCommands.Dump.class,
             DeleteBackupsCommand.class,
+            PinCommands.Pin.class,
+            PinCommands.Unpin.class,
             BackupCommands.NewKey.class,
             BackupCommands.Reindex.class,
             BackupCommands.ChangeKey.class
@@ -155,97 +151,6 @@ final class BackupCommands extends Helpful {
         }
     }
 
-    @Command(name = "list", description = "List a collection's complete backups. Needs no cluster.")
-    static final class ListBackups extends OnCollection {
-        private record Listed(
-                List<Backup> backups, List<Period> restorable, List<Period> unproven, List<String> damaged) {}
-
-        private record Backup(
-                String id,
-                String kind,
-                @Timestamp long from,
-                @Timestamp long asOf,
-                long versions,
-                long bytes,
-                boolean encrypted,
-                boolean leavesOutRestore,
-                boolean mayLackKeys,
-                boolean precedesRecovery,
-                boolean merged,
-                boolean awaitsProof,
-                String clusterId) {
-            Backup(BackupSummary backup, boolean mayLackKeys, boolean precedesRecovery, boolean awaitsProof) {
-                this(
-                        backup.id(),
-                        backup.kind().name().toLowerCase(Locale.ROOT),
-                        backup.from(),
-                        backup.asOf(),
-                        backup.versions(),
-                        backup.storedBytes(),
-                        backup.keyId() != null,
-                        backup.leavesOutRestore(),
-                        mayLackKeys,
-                        precedesRecovery,
-                        MergeId.isMerged(backup.id()),
-                        awaitsProof,
-                        backup.clusterId());
-            }
-        }
-
-        @Override
-        void run(Archive archive) {
-            Contents contents = archive.verifiedContents();
-            Set<BackupSummary> beforeRecovery = Set.copyOf(contents.beforeRecovery());
-            IncompleteBackups incomplete = contents.incomplete();
-            MergeProofs proofs = archive.merges().proofs();
-            Listed listed = new Listed(
-                    contents.backups().stream()
-                            .map(backup -> new Backup(
-                                    backup,
-                                    incomplete.mayLackKeys(backup),
-                                    beforeRecovery.contains(backup),
-                                    !proofs.isTrusted(backup.id())))
-                            .toList(),
-                    contents.restorable(),
-                    contents.unproven(),
-                    List.copyOf(contents.damaged().keySet()));
-            contents.warnings().forEach(damage -> note("Warning: " + damage + "."));
-            warnOfBackupsBeyondTheLog(archive);
-            answer(
-                    listed,
-                    () -> table(listed.backups()) + "\n\n" + periods("RESTORABLE FROM", listed.restorable())
-                            + unproven(listed.unproven()));
-        }
-
-        private static String unproven(List<Period> periods) {
-            return periods.isEmpty()
-                    ? ""
-                    : "\n\n" + periods("UNPROVEN FROM", periods)
-                            + "\nThe cluster may have had yet to be restored then, so a moment without keys is refused."
-                            + " For encrypted backups, --key-file may settle that.";
-        }
-
-        private static Table table(List<Backup> backups) {
-            Table table = new Table("BACKUP", "KIND", "FROM", "AS OF", "VERSIONS", "SIZE");
-            for (Backup backup : backups) {
-                table.row(
-                        backup.id(),
-                        backup.kind()
-                                + (backup.merged() ? ", merged" : "")
-                                + (backup.awaitsProof() ? ", not known to be proved" : "")
-                                + (backup.encrypted() ? ", encrypted" : "")
-                                + (backup.leavesOutRestore() ? ", without an unfinished restore" : "")
-                                + (backup.mayLackKeys() ? ", may lack keys" : "")
-                                + (backup.precedesRecovery() ? ", empty: before a recovery" : ""),
-                        Text.time(backup.from()),
-                        Timestamps.format(backup.asOf()),
-                        Text.count(backup.versions()),
-                        Text.bytes(backup.bytes()));
-            }
-            return table;
-        }
-    }
-
     @Command(name = "verify", description = "Check checksums, key coverage and the chain. Needs no cluster.")
     static final class Verify extends OnCollection {
         @Option(names = "--id", paramLabel = "ID", description = "Only this backup, and those that it builds on.")
@@ -346,6 +251,19 @@ final class BackupCommands extends Helpful {
             String path = newKeyFile.toAbsolutePath().toString();
             cluster().call(new ScheduleCalls.ChangeKey(collection.uri(), collection.keyFile(), path));
             answer(Map.of("key_file", path), () -> "The collection's key is now the one in " + path + ".");
+            noteOtherUsersOf(collection.keyFile());
+        }
+
+        private void noteOtherUsersOf(@Nullable String oldFile) {
+            try {
+                cluster().callBriefly(new ScheduleCalls.ListSchedules()).schedules().stream()
+                        .filter(other -> other.options() != null
+                                && Objects.equals(other.options().keyFile(), oldFile))
+                        .forEach(other -> note("Warning: schedule " + other.schedule() + " (" + other.uri()
+                                + ") still needs " + oldFile + "."));
+            } catch (StillframeException unanswered) {
+                note("Before you remove the old key, check in `schedule list` that no other schedule needs it.");
+            }
         }
     }
 

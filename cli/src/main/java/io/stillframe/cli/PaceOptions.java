@@ -8,19 +8,14 @@ import picocli.CommandLine.Option;
 
 /** How fast a backup goes. A command takes these as a group, of which only one may be given. */
 final class PaceOptions {
-    @Option(
-            names = "--rate",
-            paramLabel = "SIZE",
-            converter = AtMost.class,
-            description = "The most bytes a second that a node scans for a backup, such as 20MiB.")
+    static final String RATE_HELP = "The most bytes a second that a node scans for a backup, such as 20MiB.";
+    static final String DEADLINE_HELP = "Go as fast as it takes to end a backup this long after its start, such as 6h.";
+
+    @Option(names = "--rate", paramLabel = "SIZE", converter = AtMost.class, description = RATE_HELP)
     @Nullable
     Pace rate;
 
-    @Option(
-            names = "--deadline",
-            paramLabel = "AGE",
-            converter = Within.class,
-            description = "Go as fast as it takes to end a backup this long after its start, such as 6h.")
+    @Option(names = "--deadline", paramLabel = "AGE", converter = Within.class, description = DEADLINE_HELP)
     @Nullable
     Pace deadline;
 

@@ -2,7 +2,9 @@ package io.stillframe.cli;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ final class Table {
     private static final int PADDED_WIDTH_MAX = 80;
 
     private final List<List<String>> rows = new ArrayList<>();
+    private final Map<Integer, String> remarks = new HashMap<>();
 
     Table(String... headings) {
         if (headings.length > 0) {
@@ -30,6 +33,12 @@ final class Table {
         return value == null ? this : row(label, value);
     }
 
+    /** Adds an indented line below the last row, which widens no column. */
+    Table remark(String text) {
+        remarks.merge(rows.size() - 1, "\n  " + text, String::concat);
+        return this;
+    }
+
     @Override
     public String toString() {
         int[] widths = new int[rows.stream().mapToInt(List::size).max().orElse(0)];
@@ -39,7 +48,9 @@ final class Table {
             }
         }
         StringJoiner lines = new StringJoiner("\n");
-        rows.forEach(row -> lines.add(line(row, widths)));
+        for (int row = 0; row < rows.size(); row++) {
+            lines.add(line(rows.get(row), widths) + remarks.getOrDefault(row, ""));
+        }
         return lines.toString();
     }
 

@@ -42,6 +42,72 @@ class CollectionCommandsTest {
     }
 
     @Test
+    void aPinnedBackupIsListedAsSuchAndCannotBeDeleted() {
+        String full = backUp("pinned");
+        backUp("pinned");
+
+        cli.json("backup", "pin", "pinned", "--id", " " + full, "--reason", "legal hold");
+
+        assertRefused(cli.run("backup", "delete", "pinned", "--id", full), "is pinned (legal hold)");
+        assertThat(cli.json("backup", "list", "pinned").get("backups").findValuesAsText("pinned"))
+                .containsExactly("true", "false");
+        String text = cli.run("backup", "list", "pinned").out();
+        assertThat(text).startsWith("RESTORABLE").contains(full, "pinned: legal hold");
+        assertThat(text.lines()).allMatch(line -> line.length() <= 80);
+
+        cli.json("backup", "unpin", "pinned", "--id", full);
+        cli.json("backup", "delete", "pinned", "--id", full);
+    }
+
+    @Test
+    void alterSetsAndRemovesOptionsAndKeepsTheOthers() {
+        String id = cli.json(
+                        "schedule",
+                        "create",
+                        "altered",
+                        "--full",
+                        "@daily",
+                        "--keep",
+                        "35d",
+                        "--keep-monthly",
+                        "13",
+                        "--rate",
+                        "20MiB",
+                        "--fingerprint")
+                .get("schedule")
+                .asText();
+
+        assertThat(cli.run(
+                                "schedule",
+                                "alter",
+                                id,
+                                "--keep-yearly",
+                                "7",
+                                "--no-rate",
+                                "--deadline",
+                                "6h",
+                                "--no-fingerprint")
+                        .out())
+                .contains("@daily", "35d0h, and fulls: 13 monthly, 7 yearly", "within 6h")
+                .doesNotContain("fingerprint");
+        assertThat(cli.run("schedule", "alter", id, "--no-keep-monthly", "--no-rate")
+                        .out())
+                .contains("fulls: 7 yearly", "within 6h");
+        for (String mistake :
+                List.of("--json", "--keep-daily=-1", "--keep=1d --no-keep", "--rate=1MiB --deadline=1h", "--no-full")) {
+            assertThat(cli.run((Object[]) ("schedule alter " + id + " " + mistake).split(" "))
+                            .status())
+                    .as(mistake)
+                    .isEqualTo(2);
+        }
+        assertThat(cli.json("schedule", "alter", id, "--keep", "all")
+                        .get("keep_seconds")
+                        .asLong())
+                .isZero();
+        cli.json("schedule", "drop", id);
+    }
+
+    @Test
     void deleteTakesAChainOnlyWithWhatFollowsIt() {
         String full = backUp("deleted");
         String incremental = backUp("deleted", "--incremental");

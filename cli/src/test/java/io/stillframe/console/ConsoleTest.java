@@ -34,7 +34,7 @@ class ConsoleTest {
         cli.json("range", "split", MARKUP);
         cli.json("put", "key", "value");
         cli.json("backup", "create", "<b>backups");
-        cli.json("schedule", "create", "nightly", "--full", "0 2 29 2 *");
+        cli.json("schedule", "create", "nightly", "--full", "0 2 29 2 *", "--keep", "3000d", "--keep-yearly", "7");
     }
 
     @AfterAll
@@ -55,7 +55,7 @@ class ConsoleTest {
             assertThat(text(browser, "nodes")).contains(cluster.address(0), cluster.address(2), "0 of 4");
             assertThat(text(browser, "jobs")).contains("complete", "<b>backups");
             assertThat(text(browser, "protections")).contains("job");
-            assertThat(text(browser, "schedules")).contains("0 2 29 2 *");
+            assertThat(text(browser, "schedules")).contains("0 2 29 2 *", "3000d 0h, 7 yearly");
             assertThat(text(browser, "hottest")).contains(MARKUP);
             assertThat(browser.findElements(By.cssSelector("#keyspace .cell"))).hasSize(2);
             assertThat(browser.findElements(By.cssSelector("main img, main b"))).isEmpty();

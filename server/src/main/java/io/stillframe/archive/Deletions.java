@@ -10,6 +10,7 @@ import io.stillframe.archive.format.MergeId;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -49,7 +50,25 @@ public final class Deletions {
 
     /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. {@code announce} is given ids before they go, and may throw to keep them. */
     public List<String> prune(Retention retention, Evidence evidence, Consumer<List<String>> announce) {
-        return new Pruner(holds, eraser, archive.merges().proofs()).prune(retention, evidence, announce);
+        return pruner().prune(retention, evidence, announce);
+    }
+
+    /** Why pruning leaves backups that the retention would let go if it kept only what follows the time. */
+    public Optional<Surplus> surplus(Retention retention, long before) {
+        return pruner().surplus(inventory.view(Scope.ALL), retention, before);
+    }
+
+    public Pins pins() {
+        return eraser.pins();
+    }
+
+    /** What readers have asked to be kept. */
+    public List<Holds.Hold> holds(long now) {
+        return holds.live(now);
+    }
+
+    private Pruner pruner() {
+        return new Pruner(holds, eraser, archive.merges().proofs(), archive.notes());
     }
 
     /** Deletes backups, unless another needs one of them or a reader holds one. It finishes an attempt that was interrupted. */
@@ -62,6 +81,7 @@ public final class Deletions {
             throw Manifests.noSuchBackup(id);
         });
         before.requireLog();
+        pins().requireSpared(before, ids);
         eraser.eraseIfBarred(ids);
         new BeyondTheLog(destination, inventory).requireNoneNeeds(ids);
         NamedDeletion deletion = new NamedDeletion(holds, eraser, ids, now);

@@ -64,6 +64,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
         Set<String> checked = new HashSet<>();
         Set<BackupSummary> withFiles = new HashSet<>();
         int batchMax = BATCH_MAX;
+        boolean metPin = false;
         for (int attempts = 0; ; attempts++) {
             Inventory.requirePatience(attempts);
             View view = inventory.view(scope, checked);
@@ -74,6 +75,16 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
                     .toList();
             if (batch.isEmpty()) {
                 return List.copyOf(deleted);
+            }
+            try {
+                pins().requireSpared(view.snapshot(), chosen.ids());
+            } catch (ArchiveException refusal) {
+                // The pin may have come since the choice, which then gets a second try.
+                if (metPin) {
+                    throw refusal;
+                }
+                metPin = true;
+                continue;
             }
             Heirs heirs = new Heirs(view, chosen);
             List<String> unread = Stream.concat(
@@ -201,6 +212,10 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
                 .orElse(null);
     }
 
+    Pins pins() {
+        return new Pins(destination, inventory);
+    }
+
     /** Whether each of the backup's files is there, at its size. */
     boolean hasItsFiles(Manifest backup) {
         return faultOfFiles(backup) == null;
@@ -239,6 +254,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
             if (listed || (all.source() == Source.LOG && all.entry().erasing().contains(id))) {
                 return !listed;
             }
+            pins().requireSpared(all, List.of(id));
             bar(all, List.of(id));
         }
     }

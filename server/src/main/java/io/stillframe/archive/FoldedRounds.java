@@ -56,8 +56,10 @@ record FoldedRounds(Destination destination, Keyring keys, Holds holds, DamageNo
         }
         Set<String> listed =
                 view.snapshot().backups().stream().map(BackupSummary::id).collect(Collectors.toSet());
+        // What a pinned round needs may go, since its replacement holds the same moments.
+        Set<String> pinned = eraser.pins().ids(view.snapshot());
         List<String> rounds = Stream.concat(listed.stream(), stored.stream())
-                .filter(id -> isRoundSince(id, view.since()))
+                .filter(id -> isRoundSince(id, view.since()) && !pinned.contains(id))
                 .filter(id -> !view.contents().unreadable().contains(id))
                 .distinct()
                 .sorted()

@@ -58,6 +58,12 @@ public final class Ownership {
         return identity == null ? null : identity.id();
     }
 
+    /** The id of the key that opens every backup. Null if they are not encrypted. */
+    public @Nullable String keyId() {
+        Identity identity = inventory.log().identity();
+        return identity == null ? null : identity.keyId();
+    }
+
     /** Whether the cluster may delete by itself. It waits for a log, and deletes nothing in another's collection. */
     static boolean mayDelete(Snapshot now, String clusterId) {
         Identity identity = now.entry().identity();

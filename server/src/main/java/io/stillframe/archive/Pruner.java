@@ -6,9 +6,11 @@ import io.stillframe.archive.format.Holds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Deletes the backups that have aged out. They are the only way back if the full that replaces them is damaged, so they
  * go only once all of that has been read back. A merged full must also have been proved. See journal/safe-deletion.md.
  */
-record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
+record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, DamageNotes notes) {
     List<String> prune(Retention retention, Evidence evidence, Consumer<List<String>> announce) {
         Map<String, Boolean> locked = new HashMap<>();
         Map<String, Boolean> trusted = new HashMap<>();
@@ -56,18 +58,111 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
         List<BackupSummary> aged = ofCluster.reversed().stream()
                 .filter(backup -> backup.asOf() <= keepFrom && !leaving.contains(backup.id()))
                 .toList();
-        Predicate<BackupSummary> isUsable = full -> isWhole(full) && !full.mayLackKeys() && isTrusted.test(full);
-        Function<BackupSummary, Deletion> freedBy =
-                full -> unlocked(full, replacedBy(full, ofCluster, contents, retention), ofCluster, isLocked, isUsable);
+        Predicate<BackupSummary> isUsable = usable(isTrusted);
+        KeptBackups kept = keptIn(view, retention, isUsable);
+        Function<BackupSummary, Deletion> freedBy = full -> unlocked(
+                full,
+                replacedBy(full, ofCluster, contents, retention).stream()
+                        .filter(id -> !kept.has(id))
+                        .toList(),
+                ofCluster,
+                isLocked,
+                isUsable);
         BackupSummary base = baseAmong(
                 aged, full -> isUsable.test(full) && !freedBy.apply(full).ids().isEmpty(), evidence);
         if (base != null) {
-            return freedBy.apply(base);
+            Deletion freed = freedBy.apply(base);
+            Set<BackupSummary> heirs = new LinkedHashSet<>(freed.inFavourOf());
+            heirs.addAll(kept.heirsOf(Set.copyOf(freed.ids()), base));
+            return new Deletion(freed.ids(), freed.keptFrom(), heirs);
         }
         List<String> spare = spareMerges(aged, view, retention, isTrusted)
-                .filter(isLocked.negate())
+                .filter(id -> !kept.has(id) && !isLocked.test(id))
                 .toList();
         return new Deletion(spare, List.of());
+    }
+
+    /** Empty also while a full is being read back, and if that has failed, which the reading reports. */
+    Optional<Surplus> surplus(View view, Retention retention, long before) {
+        List<BackupSummary> ofCluster = new RestorableTimes(view.contents().backups()).backupsOf(retention.clusterId());
+        Predicate<BackupSummary> isUsable = usable(full -> proofs.isTrusted(full.id()));
+        KeptBackups kept = keptIn(view, retention, isUsable);
+        Function<BackupSummary, List<BackupSummary>> leftBefore = base -> {
+            Set<String> replaced = new HashSet<>(replacedBy(base, ofCluster, view.contents(), retention));
+            replaced.addAll(retention.inUse());
+            return ofCluster.stream()
+                    .filter(backup -> backup.asOf() < Math.min(base.asOf(), before))
+                    .filter(backup -> replaced.contains(backup.id()) && !kept.has(backup.id()))
+                    .toList();
+        };
+        // Pruning goes on round a locked backup, so no later full need be as old.
+        return newestFullBy(before, ofCluster)
+                .flatMap(base -> delayed(leftBefore.apply(base), base, retention, isUsable))
+                .or(() -> newestFullBy(retention.keepFrom(), ofCluster)
+                        .map(leftBefore)
+                        .flatMap(this::locked));
+    }
+
+    private static Optional<BackupSummary> newestFullBy(long time, List<BackupSummary> oldestFirst) {
+        return oldestFirst.reversed().stream()
+                .filter(full -> full.asOf() <= time && isWhole(full))
+                .findFirst();
+    }
+
+    private Optional<Surplus> delayed(
+            List<BackupSummary> left, BackupSummary base, Retention retention, Predicate<BackupSummary> isUsable) {
+        if (left.isEmpty()) {
+            return Optional.empty();
+        }
+        long since = left.getFirst().asOf();
+        Optional<Holds.Hold> hold =
+                holds.oldest(retention.clusterId(), retention.now()).filter(oldest -> oldest.from() < base.asOf());
+        if (hold.isPresent()) {
+            return Optional.of(new Surplus(since, Surplus.heldBy(hold.get())));
+        }
+        if (retention.keepFrom() < base.asOf()
+                || left.stream().map(BackupSummary::id).anyMatch(retention.inUse()::contains)) {
+            return Optional.of(new Surplus(
+                    since,
+                    "an unfinished job, or a round that is not folded, needs them. See `job list`, and resume or cancel"
+                            + " what is paused"));
+        }
+        return isUsable.test(base)
+                ? Optional.empty()
+                : Optional.of(new Surplus(
+                        since,
+                        "the full that would replace them, " + base.id()
+                                + (base.mayLackKeys() ? ", may lack keys" : ", is merged and has not been proved")
+                                + ". A full from `backup create` replaces them once it is as old as --keep"));
+    }
+
+    /** The newest of a chain is the one whose lock keeps the rest. */
+    private Optional<Surplus> locked(List<BackupSummary> left) {
+        return left.reversed().stream()
+                .flatMap(backup -> Stream.ofNullable(eraser.whyLocked(backup.id()))
+                        .map(lock -> new Surplus(
+                                left.getFirst().asOf(),
+                                "the store has locked backup " + backup.id() + ": " + lock
+                                        + ". If that is meant, pin it or raise --keep")))
+                .findFirst();
+    }
+
+    private static Predicate<BackupSummary> usable(Predicate<BackupSummary> isTrusted) {
+        return full -> isWhole(full) && !full.mayLackKeys() && isTrusted.test(full);
+    }
+
+    private KeptBackups keptIn(View view, Retention retention, Predicate<BackupSummary> isUsable) {
+        Set<String> pinned = eraser.pins().ids(view.snapshot());
+        Set<String> noted = pinned.isEmpty() && retention.tiers().isEmpty() ? Set.of() : notes.unusable();
+        return new KeptBackups(
+                Stream.concat(view.contents().backups().stream(), view.hidden().values().stream())
+                        .filter(backup -> backup.clusterId().equals(retention.clusterId()))
+                        .sorted(BackupSummary.OLDEST_FIRST)
+                        .toList(),
+                pinned,
+                retention,
+                backup -> !noted.contains(backup.id()) && !view.hidden().containsKey(backup.id()),
+                isUsable);
     }
 
     /**
@@ -104,7 +199,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
                 .orElse(null);
     }
 
-    private static boolean isWhole(BackupSummary backup) {
+    static boolean isWhole(BackupSummary backup) {
         return backup.startsChain() && backup.restoreOfAllKeysAt(backup.asOf()).isEmpty();
     }
 

@@ -210,6 +210,8 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(JobCalls.CancelJob.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.CreateSchedule.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.CreateMergingSchedule.class, Role.ADMIN);
+        cluster.forwardToLeader(ScheduleCalls.AddSchedule.class, Role.ADMIN);
+        cluster.forwardToLeader(ScheduleCalls.AlterSchedule.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.DropSchedule.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.PauseSchedule.class, Role.ADMIN);
         cluster.forwardToLeader(ScheduleCalls.ResumeSchedule.class, Role.ADMIN);

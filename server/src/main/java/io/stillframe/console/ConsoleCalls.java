@@ -63,7 +63,10 @@ final class ConsoleCalls {
             List<ScheduleFigures> schedules,
             boolean backupsStopped,
             double standbyLagSeconds,
-            boolean standbyNeedsKey) {}
+            boolean standbyNeedsKey,
+            boolean standbyLoading,
+            boolean standbyFailed,
+            long lastBackup) {}
 
     record JobCount(String state, long count) {}
 
@@ -72,5 +75,7 @@ final class ConsoleCalls {
             long lastSuccess,
             boolean missed,
             @Nullable Double lagSeconds,
-            @JsonInclude(JsonInclude.Include.NON_NULL) ScheduleCalls.@Nullable Merging merge) {}
+            @JsonInclude(JsonInclude.Include.NON_NULL) ScheduleCalls.@Nullable Merging merge,
+            double overdueSeconds,
+            int warnings) {}
 }

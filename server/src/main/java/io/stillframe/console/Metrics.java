@@ -135,6 +135,24 @@ final class Metrics {
                 .set(figures.standbyLagSeconds());
         gauge(registry, "cluster_standby_needs_key", "Whether a standby lacks its collection's new key")
                 .set(figures.standbyNeedsKey() ? 1 : 0);
+        gauge(registry, "cluster_standby_loading", "Whether a standby has yet to load its first state")
+                .set(figures.standbyLoading() ? 1 : 0);
+        gauge(registry, "cluster_standby_failed", "Whether the job that made this cluster a standby has failed")
+                .set(figures.standbyFailed() ? 1 : 0);
+        gauge(
+                        registry,
+                        "cluster_last_backup_timestamp_seconds",
+                        "The moment that the newest backup on record holds, or 0")
+                .set(Unit.nanosToSeconds(figures.schedules().stream()
+                        .mapToLong(ConsoleCalls.ScheduleFigures::lastSuccess)
+                        .reduce(figures.lastBackup(), Math::max)));
+        Gauge overdue = gauge(
+                registry,
+                "cluster_schedule_overdue_seconds",
+                "For how long a schedule's next backup has been due",
+                "schedule");
+        Gauge warnings =
+                gauge(registry, "cluster_schedule_warnings", "Warnings that status has about a schedule", "schedule");
         Gauge missed = gauge(registry, "cluster_schedule_missed", "Whether a due backup was not made", "schedule");
         Gauge lastSuccess = gauge(
                 registry,
@@ -158,6 +176,8 @@ final class Metrics {
             ScheduleCalls.Merging merge = schedule.merge();
             unproved.labelValues(id).set(merge == null ? 0 : Objects.requireNonNullElse(merge.unprovedSeconds(), 0.0));
             workers.labelValues(id).set(merge == null ? 0 : merge.workers());
+            overdue.labelValues(id).set(schedule.overdueSeconds());
+            warnings.labelValues(id).set(schedule.warnings());
             missed.labelValues(id).set(schedule.missed() ? 1 : 0);
             lastSuccess.labelValues(id).set(Unit.nanosToSeconds(schedule.lastSuccess()));
         }

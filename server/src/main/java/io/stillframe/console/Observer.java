@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Summarises the cluster during one term as the metadata leader, on the jobs' loop. */
 final class Observer {
@@ -47,7 +48,11 @@ final class Observer {
     private final Recent<State> state;
 
     private record State(
-            Admin.Status status, List<JobInfo> jobs, List<ScheduleInfo> schedules, boolean backupsStopped) {}
+            Admin.Status status,
+            List<JobInfo> jobs,
+            List<ScheduleInfo> schedules,
+            boolean backupsStopped,
+            @Nullable JobState standby) {}
 
     private Observer(Cluster cluster, MetaLeader leader, LongSupplier wallNanos) {
         this.cluster = cluster;
@@ -86,7 +91,11 @@ final class Observer {
                         .thenCombine(
                                 cluster.callLeader(new ScheduleCalls.ListSchedules()),
                                 (jobs, schedules) -> new State(
-                                        status, jobs.jobs(), schedules.schedules(), schedules.stopped() != null)));
+                                        status,
+                                        jobs.jobs(),
+                                        schedules.schedules(),
+                                        schedules.stopped() != null,
+                                        schedules.standby())));
     }
 
     private CompletableFuture<Overview> overview(State now) {
@@ -148,17 +157,35 @@ final class Observer {
                 mismatches,
                 (nowNanos - oldestHeld) / 1e9,
                 Stream.of(JobState.values()).map(s -> count(now.jobs(), s)).toList(),
-                now.schedules().stream()
-                        .map(s -> new ScheduleFigures(
-                                s.schedule(), s.lastSuccess(), s.missed() != null, s.lagSeconds(), s.merge()))
-                        .toList(),
+                now.schedules().stream().map(Observer::figuresOf).toList(),
                 now.backupsStopped(),
                 now.jobs().stream()
                         .map(JobInfo::lagSeconds)
                         .filter(Objects::nonNull)
                         .max(Comparator.naturalOrder())
                         .orElse(0.0),
-                now.jobs().stream().anyMatch(JobInfo::needsKey));
+                now.jobs().stream().anyMatch(JobInfo::needsKey),
+                now.standby() != null
+                        && !now.standby().isFinal()
+                        && now.jobs().stream().allMatch(job -> job.lagSeconds() == null),
+                now.standby() == JobState.FAILED,
+                now.jobs().stream()
+                        .filter(job -> job.kind().isBackup() && job.state() == JobState.COMPLETE)
+                        .mapToLong(JobInfo::asOf)
+                        .reduce(0, Math::max));
+    }
+
+    /** Before its first backup, a continuous schedule lags by all of its life. */
+    private static ScheduleFigures figuresOf(ScheduleInfo schedule) {
+        boolean awaitsFirst = schedule.continuous() && schedule.lagSeconds() == null;
+        return new ScheduleFigures(
+                schedule.schedule(),
+                schedule.lastSuccess(),
+                schedule.missed() != null,
+                awaitsFirst ? (Double) schedule.overdueSeconds() : schedule.lagSeconds(),
+                schedule.merge(),
+                schedule.overdueSeconds(),
+                schedule.warnings().size());
     }
 
     private static JobCount count(List<JobInfo> jobs, JobState state) {

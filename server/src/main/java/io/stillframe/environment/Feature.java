@@ -16,7 +16,7 @@ public enum Feature {
 
     TRANSACTION_NOTES(Release.V0_8_0, "refusing a Redis transaction that a broken connection has cut"),
 
-    SCHEDULE_POLICY(Release.V0_8_0, "a schedule's tiers and pins");
+    SCHEDULE_POLICY(Release.V0_8_0, "keeping daily, weekly, monthly or yearly fulls");
 
     private final int release;
     private final String description;

@@ -72,6 +72,12 @@ function progress(job) {
   return element("span", "", bar, percent);
 }
 
+function keeps(schedule) {
+  if (!schedule.keep_seconds) return "all";
+  const tiers = Object.entries(schedule.options?.policy.tiers ?? {}).filter(([, kept]) => kept > 0);
+  return [duration(schedule.keep_seconds), ...tiers.map(([tier, kept]) => `${kept} ${tier}`)].join(", ");
+}
+
 function drawBackups(backups) {
   fill("jobs", table(backups?.jobs ?? [], backups ? "No jobs yet." : ADMINS_ONLY, {
     Job: (job) => job.job,
@@ -89,6 +95,7 @@ function drawBackups(backups) {
     Schedule: (schedule) => schedule.schedule,
     Full: (schedule) => schedule.full,
     Incremental: (schedule) => (schedule.continuous ? "continuous" : schedule.incremental),
+    Keeps: keeps,
     "Last success": (schedule) => time(schedule.last_success),
     Lag: (schedule) => (schedule.lag_seconds == null ? null : duration(schedule.lag_seconds)),
     Missed: (schedule) => schedule.missed,

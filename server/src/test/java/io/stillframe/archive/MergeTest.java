@@ -397,7 +397,8 @@ class MergeTest {
                 .map(asOf -> merge(merger, asOf))
                 .toList();
 
-        assertThat(History.prune(archive, new Retention(History.CLUSTER, 200, Set.of(), 0, ids.getFirst())))
+        assertThat(History.prune(
+                        archive, new Retention(History.CLUSTER, 200, Set.of(), 0, ids.getFirst(), Tiers.NONE, _ -> 0)))
                 .containsExactly(ids.get(1));
         assertThat(History.restore(archive, 160L)).isEqualTo(history.stateAt(160));
     }

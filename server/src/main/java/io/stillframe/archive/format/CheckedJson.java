@@ -78,7 +78,7 @@ public final class CheckedJson {
     }
 
     /** Null if there is no such file. The later fields are null in the files of releases that did not have them. */
-    static <T> @Nullable T read(
+    public static <T> @Nullable T read(
             Destination destination, String name, int newestFormat, Class<T> type, String... laterFields) {
         byte[] content = destination.read(name, 0, BYTES_MAX);
         if (content == null) {

@@ -19,6 +19,9 @@ public final class Holds {
     private static final int FORMAT = 1;
     private static final String SUFFIX = ".hold";
 
+    /** Of the files that pin backups. Version 0.7.1 takes them for holds that it cannot read, and so deletes nothing. */
+    public static final String PIN_SUFFIX = ".pin" + SUFFIX;
+
     /** Keeps what a restore of the cluster's backups to {@code from} or later needs. */
     public record Hold(
             int format,
@@ -59,7 +62,7 @@ public final class Holds {
 
     public List<Hold> live(long now) {
         return destination.list(Layout.HOLDS).stream()
-                .filter(name -> name.endsWith(SUFFIX))
+                .filter(name -> name.endsWith(SUFFIX) && !name.endsWith(PIN_SUFFIX))
                 .map(name -> CheckedJson.read(destination, Layout.HOLDS + "/" + name, FORMAT, Hold.class))
                 .filter(Objects::nonNull)
                 .filter(hold -> hold.expiresAt() > now)

@@ -3,6 +3,7 @@ package io.stillframe.archive.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
@@ -318,6 +319,7 @@ public final class CollectionLog implements Keyring.EarlierKeys {
             }
             CheckedJson.requireFormat(name, tree, Entry.FORMAT);
             RestoreNote.completeAllIn(tree);
+            ((ObjectNode) tree).putIfAbsent("pinned", CheckedJson.MAPPER.createArrayNode());
             return CheckedJson.bind(name, tree, Entry.class);
         } catch (DamagedRecord damage) {
             return null;

@@ -1,6 +1,7 @@
 package io.stillframe.archive.log;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Identity;
 import java.util.Collection;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param unread the ids of manifests that could not be read when the log was made from them, so that their times are unknown
  * @param leaving the backups that version 0.6.0 was about to delete then. Nothing new may depend on them
  * @param suspects the listed backups whose manifests were found damaged or missing. Readers check those for themselves
+ * @param pinned the backups that may not be deleted. An index has none, and nor has an entry by version 0.7.1
  */
 public record Entry(
         int format,
@@ -37,7 +39,8 @@ public record Entry(
         List<String> erasing,
         List<String> unread,
         List<String> leaving,
-        List<String> suspects) {
+        List<String> suspects,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> pinned) {
     static final int FORMAT = 1;
 
     /** A file of the checkpoint. It has the backups from its {@code firstAsOf} until the next part's. */
@@ -65,6 +68,7 @@ public record Entry(
         unread = List.copyOf(unread);
         leaving = List.copyOf(leaving);
         suspects = List.copyOf(suspects);
+        pinned = List.copyOf(pinned);
     }
 
     /** The entry that begins a log, or begins it anew, with what the manifests say. */
@@ -89,6 +93,7 @@ public record Entry(
                 erasing,
                 unread,
                 leaving,
+                List.of(),
                 List.of());
     }
 
@@ -132,24 +137,20 @@ public record Entry(
                 erasing,
                 unread,
                 leaving,
-                suspects);
+                suspects,
+                pinned);
     }
 
     public Entry suspecting(List<String> ids) {
-        return new Entry(
-                FORMAT,
-                number + 1,
-                "suspects",
-                identity,
-                identityNumber,
-                indexedAt,
-                checkpoint,
-                added,
-                removed,
-                erasing,
-                unread,
-                leaving,
-                ids);
+        return marking("suspects", ids, pinned);
+    }
+
+    public Entry pinning(String id) {
+        return marking("pin " + id, suspects, plus(pinned, List.of(id)));
+    }
+
+    public Entry unpinning(String id) {
+        return marking("unpin " + id, suspects, without(pinned, Set.of(id)));
     }
 
     boolean publishes(String id) {
@@ -175,7 +176,26 @@ public record Entry(
                 erasing,
                 unread,
                 leaving,
-                suspects);
+                suspects,
+                pinned);
+    }
+
+    private Entry marking(String what, List<String> suspected, List<String> pins) {
+        return new Entry(
+                FORMAT,
+                number + 1,
+                what,
+                identity,
+                identityNumber,
+                indexedAt,
+                checkpoint,
+                added,
+                removed,
+                erasing,
+                unread,
+                leaving,
+                suspected,
+                pins);
     }
 
     private Entry next(
@@ -193,7 +213,8 @@ public record Entry(
                 barred,
                 without(unread, gone),
                 without(leaving, gone),
-                without(suspects, gone));
+                without(suspects, gone),
+                pinned);
     }
 
     private static <T> List<T> plus(List<T> first, List<T> second) {

@@ -1,10 +1,12 @@
 package io.stillframe.backup.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Timestamp;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Recurring backups. Every call is safe to retry. */
@@ -24,16 +26,37 @@ public final class ScheduleCalls {
     }
 
     /**
-     * Cron expressions are in UTC and have five fields, or six with the seconds first.
+     * Creates a schedule, once the cluster is finalized.
      *
      * @param requestId random, and the same in every retry
-     * @param incremental null for full backups only
-     * @param keepNanos how far back restores must stay possible; 0 keeps every backup
-     * @param continuous whether to save every change within seconds; the incrementals are then hourly unless given
      * @param takeOver whether to become the writer of another cluster's collection
-     * @param fingerprint whether to record the cluster's fingerprint with each full
-     * @param pace for each of its fulls and incrementals
      */
+    public record AddSchedule(long requestId, String uri, boolean takeOver, ScheduleOptions options)
+            implements OnSchedules<ScheduleInfo> {
+        /** The same in a call that version 0.7.1 knows, if it has one. */
+        public OnSchedules<ScheduleInfo> inOldestForm() {
+            if (!options.policy().equals(Policy.NONE)) {
+                return this;
+            }
+            CreateSchedule create = new CreateSchedule(
+                    requestId,
+                    uri,
+                    options.keyFile(),
+                    options.full(),
+                    options.incremental(),
+                    options.keepNanos(),
+                    takeOver,
+                    options.continuous(),
+                    options.pace(),
+                    options.fingerprint());
+            return options.merge() ? new CreateMergingSchedule(create) : create;
+        }
+    }
+
+    /** Sets the fields of the schedule's {@link ScheduleOptions} that the changes have. */
+    public record AlterSchedule(long schedule, ObjectNode changes) implements OnSchedules<ScheduleInfo> {}
+
+    /** {@link AddSchedule} as version 0.7.1 sends and knows it. */
     public record CreateSchedule(
             long requestId,
             String uri,
@@ -54,6 +77,23 @@ public final class ScheduleCalls {
                 @Nullable String incremental,
                 long keepNanos) {
             this(requestId, uri, keyFile, full, incremental, keepNanos, false, false, Pace.USUAL, false);
+        }
+
+        public AddSchedule inNewestForm(boolean merge) {
+            return new AddSchedule(
+                    requestId,
+                    uri,
+                    takeOver,
+                    new ScheduleOptions(
+                            keyFile,
+                            full,
+                            incremental,
+                            continuous,
+                            merge,
+                            keepNanos,
+                            Objects.requireNonNullElse(pace, Pace.USUAL),
+                            fingerprint,
+                            Policy.NONE));
         }
     }
 
@@ -77,9 +117,18 @@ public final class ScheduleCalls {
 
     public record ListSchedules() implements Call<ScheduleList> {}
 
-    /** {@code stopped} says why the cluster is no longer being backed up, if so. */
+    /**
+     * The schedules, and what else bears on whether the cluster could be recovered.
+     *
+     * @param stopped why the cluster is no longer being backed up, if so
+     * @param standby that of its job, if the cluster's last restore of all keys made it a standby
+     */
     public record ScheduleList(
-            List<ScheduleInfo> schedules, @Nullable String stopped) {}
+            List<ScheduleInfo> schedules,
+            @Nullable String stopped,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            JobState standby) {}
 
     /**
      * A schedule as operators see it.
@@ -89,6 +138,9 @@ public final class ScheduleCalls {
      * @param lagSeconds for a continuous one with a backup, the age of the newest moment that can be restored
      * @param running its unfinished jobs
      * @param missed why a backup that was due has not been made, until a later one succeeds
+     * @param overdueSeconds for how long a backup later than all that can be restored has been due
+     * @param keyId that of the key which opens its collection, once that has been read
+     * @param options null from a leader of version 0.7.1
      */
     public record ScheduleInfo(
             long schedule,
@@ -106,7 +158,16 @@ public final class ScheduleCalls {
             @Nullable Double lagSeconds,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Merging merge) {}
+            Merging merge,
+
+            double overdueSeconds,
+            @Nullable String keyId,
+            @Nullable ScheduleOptions options,
+            List<String> warnings) {
+        public ScheduleInfo {
+            warnings = Objects.requireNonNullElse(warnings, List.of());
+        }
+    }
 
     /**
      * What only a schedule with merged fulls has.

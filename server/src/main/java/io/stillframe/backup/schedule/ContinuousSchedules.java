@@ -123,6 +123,19 @@ final class ContinuousSchedules {
         return schedule.lastSuccess() == 0 ? 0 : Math.max(schedule.lastSuccess(), restorableTo(schedule));
     }
 
+    /** The same, unless the collection has shown that to rest on damage. */
+    long newestRestorable(Schedule schedule) {
+        return restorableTo.getOrDefault(schedule.id(), lastSuccess(schedule));
+    }
+
+    /** Its rounds go on at once, with the schedule as it is now. */
+    void restart(long schedule) {
+        ContinuousBackup rounds = running.remove(schedule);
+        if (rounds != null) {
+            rounds.close();
+        }
+    }
+
     private long restorableTo(Schedule schedule) {
         return restorableTo.getOrDefault(schedule.id(), store.reachOf(schedule).saved());
     }

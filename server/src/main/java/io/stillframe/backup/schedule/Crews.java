@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.tasks.Crew;
-import io.stillframe.backup.work.Location;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,18 +23,22 @@ final class Crews {
     }
 
     Crew of(Schedule schedule) {
-        Crew crew = crews.computeIfAbsent(schedule.id(), _ -> newCrew(schedule.location(), schedule.merges()));
+        Crew crew = crews.computeIfAbsent(schedule.id(), _ -> new Crew(term, schedule.location()));
         crew.moveTo(schedule.location());
+        crew.useWorkers(schedule.merges(), crews.values());
         return crew;
     }
 
     /** A job goes on when its schedule is dropped. */
     Crew of(Job job) {
         Schedule schedule = store.find(job.order().schedule());
-        return schedule != null
-                ? of(schedule)
-                : crews.computeIfAbsent(
-                        job.order().schedule(), _ -> newCrew(job.order().collection(), true));
+        if (schedule != null) {
+            return of(schedule);
+        }
+        Crew crew = crews.computeIfAbsent(
+                job.order().schedule(), _ -> new Crew(term, job.order().collection()));
+        crew.useWorkers(true, crews.values());
+        return crew;
     }
 
     void advance(LongPredicate hasMergeJob) {
@@ -56,9 +59,5 @@ final class Crews {
                 requireNonNull(crews.remove(id)).close();
             }
         }
-    }
-
-    private Crew newCrew(Location location, boolean usesWorkers) {
-        return new Crew(term, location, usesWorkers, List.copyOf(crews.values()));
     }
 }

@@ -111,8 +111,23 @@ final class MergingSchedules {
         }
     }
 
+    /** Saves a schedule that has just been told to merge no more. A full that it owes is exported instead. */
+    void stop(Schedule schedule) {
+        boolean owesFull =
+                store.mergeOf(schedule) != null || jobOf(schedule.id()).isPresent();
+        State state = states.remove(schedule.id());
+        if (state != null) {
+            state.proof.close();
+        }
+        Changes changes = store.deleteMerge(schedule.id(), term.leader().changes());
+        store.proofsOf(schedule.id()).forget(changes);
+        store.put(owesFull ? schedule.with(JobKind.FULL, schedule.full().dueAt(term.time())) : schedule, changes)
+                .commit();
+    }
+
     void advance(Schedule schedule) {
         if (!schedule.merges()) {
+            jobOf(schedule.id()).ifPresent(job -> coordinator.fail(job, "its schedule exports a full instead"));
             return;
         }
         State state = stateOf(schedule);
@@ -138,7 +153,7 @@ final class MergingSchedules {
         merger.forget(job);
         changes.release(ScheduleStore.ownerForMerge(job.order().schedule()));
         Schedule schedule = store.find(job.order().schedule());
-        if (schedule == null) {
+        if (schedule == null || !schedule.merges()) {
             return;
         }
         ChainProof proof = stateOf(schedule).proof;

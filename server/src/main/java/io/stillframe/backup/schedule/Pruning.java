@@ -8,6 +8,9 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.Retention;
+import io.stillframe.archive.Surplus;
+import io.stillframe.archive.Tiers;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
@@ -20,15 +23,22 @@ import io.stillframe.backup.jobs.Phase;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.meta.RunningTime;
+import io.stillframe.protocol.Timestamps;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -41,13 +51,21 @@ import org.jspecify.annotations.Nullable;
 final class Pruning {
     private static final String NOT_DELETED = "could not delete old backups: ";
     private static final int IDS_PER_EVENT = 40;
+    private static final Duration CALL_OFF_WAIT = Duration.ofSeconds(5);
+
+    /** Backups are named once they have outlasted {@code --keep} by this and by a quarter. A standby moves its hold each minute. */
+    private static final Duration SURPLUS_GRACE = Duration.ofMinutes(2);
+
+    /** One visit to a collection, and the reading back that it asks for. */
+    private record Pass(CompletableFuture<Findings> visit, AtomicBoolean calledOff) {}
 
     /** What a pass found out about the collection. */
     private record Findings(
             @Nullable String collectionId,
             Collection<String> damaged,
             @Nullable String whyNothingIsFreed,
-            @Nullable String whyFilesMayBeLost) {}
+            @Nullable String whyFilesMayBeLost,
+            Optional<Surplus> surplus) {}
 
     private final Term term;
     private final Coordinator coordinator;
@@ -56,7 +74,8 @@ final class Pruning {
     private final Set<Long> requested = new HashSet<>();
     private final Map<Long, String> troubles = new HashMap<>();
     private final Map<Long, ReadBacks> readBacks = new TreeMap<>();
-    private final Set<Long> running = new HashSet<>();
+    private final Map<Long, Surplus> surpluses = new HashMap<>();
+    private final Map<Long, Pass> running = new HashMap<>();
 
     Pruning(Term term, Coordinator coordinator, ScheduleStore store, Crews crews) {
         this.crews = crews;
@@ -69,11 +88,36 @@ final class Pruning {
         requested.add(schedule);
     }
 
+    /**
+     * Calls off the pass that is under way, if any, and asks for another. Completes once that pass can delete no more, unless
+     * its destination hangs.
+     */
+    CompletableFuture<?> startOver(Schedule schedule) {
+        request(schedule.id());
+        surpluses.remove(schedule.id());
+        Pass pass = running.get(schedule.id());
+        if (pass == null) {
+            return CompletableFuture.allOf();
+        }
+        pass.calledOff().set(true);
+        return Futures.withTimeout(term.cluster().loop(), pass.visit().copy(), CALL_OFF_WAIT, "pruning")
+                .handle((_, _) -> true);
+    }
+
     /** What the last pass could not do, or found damaged. */
-    @Nullable
-    String trouble(long schedule) {
-        ReadBacks reading = readBacks.get(schedule);
-        return reading == null || reading.trouble() == null ? troubles.get(schedule) : NOT_DELETED + reading.trouble();
+    List<String> troubles(Schedule schedule) {
+        ReadBacks reading = readBacks.get(schedule.id());
+        String trouble = reading == null || reading.trouble() == null
+                ? troubles.get(schedule.id())
+                : NOT_DELETED + reading.trouble();
+        return Stream.concat(
+                        Stream.ofNullable(trouble),
+                        Stream.ofNullable(surpluses.get(schedule.id()))
+                                .map(surplus -> "keeps backups past --keep, back to "
+                                        + Timestamps.toInstant(surplus.since()).truncatedTo(ChronoUnit.SECONDS) + " ("
+                                        + TimeUnit.NANOSECONDS.toHours(term.time() - surplus.since())
+                                        + " hours ago), because " + surplus.cause()))
+                .toList();
     }
 
     /** Stops reading for the schedules that have been dropped. */
@@ -82,18 +126,18 @@ final class Pruning {
             if (store.find(id) == null) {
                 requireNonNull(readBacks.remove(id)).close();
                 troubles.remove(id);
+                surpluses.remove(id);
             }
         }
     }
 
     /** One pass at a time for each schedule, so that a hung destination takes one worker and holds up no other. */
     void runIfDue(Schedule schedule) {
-        if (running.contains(schedule.id())
+        if (running.containsKey(schedule.id())
                 || coordinator.unfinished().stream().anyMatch(job -> mayNeedAnyBackup(job, schedule))
                 || !requested.remove(schedule.id())) {
             return;
         }
-        running.add(schedule.id());
         List<Job> jobs = coordinator.unfinished();
         Set<String> abandoned = coordinator.abandonedNames();
         Set<Long> savedLoads = schedule.continuous()
@@ -110,47 +154,55 @@ final class Pruning {
         Evidence evidence = reading.evidence();
         String beingProved = store.proofsOf(schedule.id()).beingProved();
         boolean prunes = schedule.keepNanos() > 0 && !schedule.paused() && !store.isUnconfirmed(schedule.id());
-        term.archives()
-                .call(schedule.location(), archive -> {
-                    DestinationCheck.requireCollection(archive, schedule.location());
-                    if (prunes) {
-                        long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
-                        prune(
-                                schedule,
-                                archive,
-                                new Retention(clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved),
-                                evidence);
-                    }
-                    archive.merges().sweep(nowForHolds);
-                    if (!abandoned.isEmpty() || !savedLoads.isEmpty()) {
-                        archive.deletions().unfinished().stream()
-                                .filter(id -> abandoned.contains(id)
-                                        || OpeningIds.jobOf(id, clusterId)
-                                                .filter(savedLoads::contains)
-                                                .isPresent())
-                                .forEach(archive.deletions()::discard);
-                    }
-                    archive.deletions().deletePlainLeftovers(clusterId);
-                    // Last, since it fails for as long as some file may not be deleted.
-                    archive.deletions().finishDeleting();
-                    // Without pruning a collection grows for ever.
-                    Contents contents = schedule.keepNanos() > 0
-                            ? archive.contents()
-                            : archive.coverage().recentContents(clusterId, now);
-                    return new Findings(
-                            archive.ownership().collectionId(),
-                            contents.warnings(),
-                            schedule.keepNanos() > 0 ? archive.deletions().whyDeletesFreeNothing() : null,
-                            archive.deletions().whyFilesMayBeLost(contents, schedule.keepNanos(), now));
-                })
-                .whenComplete((findings, failure) -> {
+        Tiers tiers = schedule.policy().tiers();
+        RunningTime ages = term.runningTime();
+        long neededNanos = schedule.keepNanos() == 0
+                ? 0
+                : Math.max(schedule.keepNanos(), tiers.span().toNanos());
+        AtomicBoolean calledOff = new AtomicBoolean();
+        CompletableFuture<Findings> visit = term.archives().call(schedule.location(), archive -> {
+            Optional<Surplus> surplus = Optional.empty();
+            DestinationCheck.requireCollection(archive, schedule.location());
+            if (prunes) {
+                long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
+                Retention retention = new Retention(
+                        clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved, tiers, ages::ago);
+                prune(schedule, archive, retention, evidence, calledOff);
+                surplus = archive.deletions()
+                        .surplus(retention, keepAsked - Math.max(SURPLUS_GRACE.toNanos(), schedule.keepNanos() / 4));
+            }
+            archive.merges().sweep(nowForHolds);
+            if (!abandoned.isEmpty() || !savedLoads.isEmpty()) {
+                archive.deletions().unfinished().stream()
+                        .filter(id -> abandoned.contains(id)
+                                || OpeningIds.jobOf(id, clusterId)
+                                        .filter(savedLoads::contains)
+                                        .isPresent())
+                        .forEach(archive.deletions()::discard);
+            }
+            archive.deletions().deletePlainLeftovers(clusterId);
+            // Last, since it fails for as long as some file may not be deleted.
+            archive.deletions().finishDeleting();
+            // Without pruning a collection grows for ever.
+            Contents contents = schedule.keepNanos() > 0
+                    ? archive.contents()
+                    : archive.coverage().recentContents(clusterId, now);
+            return new Findings(
+                    archive.ownership().collectionId(),
+                    contents.warnings(),
+                    schedule.keepNanos() > 0 ? archive.deletions().whyDeletesFreeNothing() : null,
+                    archive.deletions().whyFilesMayBeLost(contents, neededNanos, now),
+                    surplus);
+        });
+        running.put(schedule.id(), new Pass(visit, calledOff));
+        visit.whenComplete((findings, failure) -> {
                     troubles.remove(schedule.id());
                     if (failure == null) {
                         note(schedule.id(), findings);
                         if (evidence.wanted().isEmpty()) {
                             reading.spend();
                         }
-                    } else {
+                    } else if (!calledOff.get()) {
                         troubles.put(
                                 schedule.id(), NOT_DELETED + Trouble.of(failure).reason());
                     }
@@ -176,14 +228,16 @@ final class Pruning {
     }
 
     /** Runs on a worker. A pass that fails may have deleted some. */
-    private void prune(Schedule schedule, Archive archive, Retention retention, Evidence evidence) {
+    private void prune(
+            Schedule schedule, Archive archive, Retention retention, Evidence evidence, AtomicBoolean calledOff) {
         AuditLog log = term.cluster().auditLog();
         try {
-            List<String> ids = archive.deletions()
-                    .prune(
-                            retention,
-                            evidence,
-                            chosen -> eventsOf(schedule, chosen).map(log::save).forEach(CompletableFuture::join));
+            List<String> ids = archive.deletions().prune(retention, evidence, chosen -> {
+                eventsOf(schedule, chosen).map(log::save).forEach(CompletableFuture::join);
+                if (calledOff.get()) {
+                    throw ArchiveException.refused("the schedule was altered");
+                }
+            });
             eventsOf(schedule, ids).forEach(start -> log.record(start.ended(null)));
         } catch (RuntimeException failure) {
             log.record(eventOf(schedule, List.of()).ended(failure));
@@ -202,6 +256,7 @@ final class Pruning {
     }
 
     private void note(long id, Findings findings) {
+        surpluses.compute(id, (_, _) -> findings.surplus().orElse(null));
         if (findings.whyNothingIsFreed() != null) {
             troubles.put(id, "frees no space: " + findings.whyNothingIsFreed());
         }

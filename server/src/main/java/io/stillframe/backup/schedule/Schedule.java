@@ -1,8 +1,13 @@
 package io.stillframe.backup.schedule;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.Policy;
+import io.stillframe.backup.api.ScheduleOptions;
+import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.backup.work.Location;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param coveredTo where the history begins that its jobs have yet to save; 0 if that is not known
  * @param heldSince when {@code coveredTo} last moved
  * @param continuous whether rounds save the changes between its incrementals
- * @param merges whether its fulls are merged where they can be. Only an upgraded cluster has such a row
+ * @param merges whether its fulls are merged where they can be.
+ * @param retimedAt when it was last given another timetable, by which no earlier run is owed; or 0
  */
 record Schedule(
         long id,
@@ -30,32 +36,75 @@ record Schedule(
         long heldSince,
         boolean paused,
         boolean continuous,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean merges) {
-    static Schedule starting(
-            long id,
-            long requestId,
-            long createdAt,
-            Location location,
-            long keepNanos,
-            Series full,
-            @Nullable Series incremental,
-            boolean continuous,
-            boolean merges) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean merges,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long retimedAt,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("policy") @Nullable
+        Policy storedPolicy) {
+    private static final String FOLD_ROUNDS_BY_DEFAULT = "@hourly";
+
+    /** Refuses a bad timetable. */
+    static Schedule starting(long id, long requestId, long now, Location location, ScheduleOptions options) {
+        return new Schedule(
+                        id,
+                        requestId,
+                        now,
+                        location,
+                        0,
+                        Series.starting(options.full(), now),
+                        null,
+                        0,
+                        false,
+                        0,
+                        0,
+                        false,
+                        false,
+                        false,
+                        0,
+                        null)
+                .with(options, now);
+    }
+
+    /** With those options but for the key, and the same progress. Refuses a bad timetable. */
+    Schedule with(ScheduleOptions options, long now) {
+        String cron =
+                options.incremental() == null && options.continuous() ? FOLD_ROUNDS_BY_DEFAULT : options.incremental();
         return new Schedule(
                 id,
                 requestId,
                 createdAt,
-                location,
-                keepNanos,
-                full,
-                incremental,
-                0,
-                false,
-                0,
-                0,
-                false,
+                location.withPace(options.pace()).withFingerprint(options.fingerprint()),
+                options.keepNanos(),
+                full.following(options.full(), now),
+                cron == null
+                        ? null
+                        : incremental == null ? Series.starting(cron, now) : incremental.following(cron, now),
+                lastSuccess,
+                chained,
+                coveredTo,
+                heldSince,
+                paused,
+                options.continuous(),
+                options.merge(),
+                retimedAt,
+                options.policy().equals(Policy.NONE) ? null : options.policy());
+    }
+
+    ScheduleOptions options() {
+        return new ScheduleOptions(
+                location.keyFile(),
+                full.cron(),
+                incremental == null ? null : incremental.cron(),
                 continuous,
-                merges);
+                merges,
+                keepNanos,
+                location.pace(),
+                location.fingerprinted(),
+                policy());
+    }
+
+    Policy policy() {
+        return Objects.requireNonNullElse(storedPolicy, Policy.NONE);
     }
 
     /**
@@ -73,6 +122,12 @@ record Schedule(
         /** However many runs fell due while the cluster was down, they count as one. */
         Series after(long now) {
             return dueAt(Timetable.next(cron, now));
+        }
+
+        /** A run that is due stays so, and so does the news of a missed one. */
+        Series following(String other, long now) {
+            long first = Timetable.next(other, now);
+            return other.equals(cron) ? this : new Series(other, next <= now ? next : first, missed, missedAt);
         }
 
         Series dueAt(long time) {
@@ -98,6 +153,57 @@ record Schedule(
     @Nullable
     Series series(JobKind kind) {
         return kind == JobKind.FULL ? full : incremental;
+    }
+
+    long nextRun() {
+        return incremental == null ? full.next() : Math.min(full.next(), incremental.next());
+    }
+
+    /** The first time after this one that either timetable names. */
+    long firstRunAfter(long time) {
+        long ofFulls = Timetable.next(full.cron(), time);
+        return incremental == null ? ofFulls : Math.min(ofFulls, Timetable.next(incremental.cron(), time));
+    }
+
+    /** The longest that the cluster will go without a backup of it, as far as its next few runs show. */
+    long longestGapNanos(long now) {
+        if (continuous) {
+            return ContinuousBackup.PERIOD.toNanos();
+        }
+        long longest = 0;
+        long run = now;
+        for (int i = 0; i < Series.RUNS_COMPARED; i++) {
+            long following = firstRunAfter(run);
+            longest = Math.max(longest, following - run);
+            run = following;
+        }
+        return longest;
+    }
+
+    boolean hasTimetableOf(Schedule other) {
+        return continuous == other.continuous
+                && full.cron().equals(other.full.cron())
+                && Objects.equals(options().incremental(), other.options().incremental());
+    }
+
+    Schedule withRetimedAt(long time) {
+        return new Schedule(
+                id,
+                requestId,
+                createdAt,
+                location,
+                keepNanos,
+                full,
+                incremental,
+                lastSuccess,
+                chained,
+                coveredTo,
+                heldSince,
+                paused,
+                continuous,
+                merges,
+                time,
+                storedPolicy);
     }
 
     @Nullable
@@ -154,8 +260,23 @@ record Schedule(
     /** The same schedule for another cluster: paused, and with a full backup due as soon as it is resumed. */
     Schedule unstarted(long newId) {
         Series incrementals = incremental == null ? null : incremental.overdue();
-        return starting(newId, 0, 0, location, keepNanos, full.overdue(), incrementals, continuous, merges)
-                .withPaused(true);
+        return new Schedule(
+                newId,
+                0,
+                0,
+                location,
+                keepNanos,
+                full.overdue(),
+                incrementals,
+                0,
+                false,
+                0,
+                0,
+                true,
+                continuous,
+                merges,
+                0,
+                storedPolicy);
     }
 
     Schedule withPaused(boolean pause) {
@@ -177,7 +298,9 @@ record Schedule(
                 heldSince,
                 pause,
                 continuous,
-                merges);
+                merges,
+                retimedAt,
+                storedPolicy);
     }
 
     private Schedule withProgress(long newest, boolean followable, long covered, long since) {
@@ -195,7 +318,9 @@ record Schedule(
                 since,
                 paused,
                 continuous,
-                merges);
+                merges,
+                retimedAt,
+                storedPolicy);
     }
 
     @Override

@@ -4,16 +4,23 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.Tiers;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.backup.api.Policy;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.AddSchedule;
+import io.stillframe.backup.api.ScheduleCalls.AlterSchedule;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Claim;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.Schedule.Series;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
@@ -23,6 +30,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,13 +41,14 @@ import org.jspecify.annotations.Nullable;
 final class ScheduleDesk {
     private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
     private static final int SCHEDULES_MAX = 12;
-    private static final String FOLD_ROUNDS_BY_DEFAULT = "@hourly";
 
     private final Term term;
     private final ScheduleStore store;
     private final ScheduleView view;
+    private final Alterations alterations;
 
-    ScheduleDesk(Term term, ScheduleStore store, ScheduleView view) {
+    ScheduleDesk(Term term, ScheduleStore store, ScheduleView view, Alterations alterations) {
+        this.alterations = alterations;
         this.term = term;
         this.store = store;
         this.view = view;
@@ -47,8 +56,12 @@ final class ScheduleDesk {
 
     void open() {
         MetaLeader leader = term.leader();
-        leader.handle(CreateSchedule.class, call -> create(call, false));
-        leader.handle(ScheduleCalls.CreateMergingSchedule.class, call -> createMerging(call.schedule()));
+        leader.handle(CreateSchedule.class, call -> create(call.inNewestForm(false)));
+        leader.handle(
+                ScheduleCalls.CreateMergingSchedule.class,
+                call -> create(call.schedule().inNewestForm(true)));
+        leader.handle(AddSchedule.class, this::create);
+        leader.handle(AlterSchedule.class, this::alter);
         leader.handle(ScheduleCalls.DropSchedule.class, call -> drop(call.schedule()));
         leader.handle(ScheduleCalls.PauseSchedule.class, call -> pause(find(call.schedule())));
         leader.handle(ScheduleCalls.ResumeSchedule.class, call -> resume(find(call.schedule()), call.takeOver()));
@@ -56,51 +69,89 @@ final class ScheduleDesk {
         leader.handle(ScheduleCalls.ChangeKey.class, this::changeKey);
     }
 
-    private CompletableFuture<ScheduleInfo> createMerging(CreateSchedule call) {
-        if (!term.cluster().hasReached(Release.V0_7_0)) {
-            throw new StillframeException(ErrorCode.ERR, "--merge works once every node runs version 0.7.0");
-        }
-        if (call.incremental() == null && !call.continuous()) {
-            throw new StillframeException(
-                    ErrorCode.ERR, "--merge needs --continuous or --incremental, which save the changes to merge");
-        }
-        return create(call, true);
-    }
-
-    private CompletableFuture<ScheduleInfo> create(CreateSchedule call, boolean merges) {
-        Location location = Location.parse(call.uri(), call.keyFile())
-                .knownToAll(term.cluster().hasReached(Release.V0_7_0))
-                .withPace(call.pace())
-                .withFingerprint(call.fingerprint());
+    private CompletableFuture<ScheduleInfo> create(AddSchedule call) {
+        Location location = Location.parse(call.uri(), call.options().keyFile())
+                .knownToAll(term.cluster().hasReached(Release.V0_7_0));
         term.requireTime();
-        Series full = Series.starting(call.full(), term.time());
-        String cron = call.incremental() == null && call.continuous() ? FOLD_ROUNDS_BY_DEFAULT : call.incremental();
-        Series incremental = cron == null ? null : Series.starting(cron, term.time());
-        requireSensibleKeep(call.keepNanos(), full, incremental);
+        requireSensible(Schedule.starting(0, 0, term.time(), location, call.options()), ScheduleOptions.DEFAULTS);
         Schedule earlier = madeEarlier(call, location);
         if (earlier != null) {
             return completedFuture(view.describe(earlier));
         }
+        long askedAt = term.time();
         // Better to hear of a wrong destination, owner or key file now than in the night.
         return claim(location, call.takeOver()).thenApply(claimed -> {
             Schedule schedule = madeEarlier(call, claimed);
             if (schedule == null) {
-                Changes changes = term.leader().changes();
-                schedule = Schedule.starting(
-                        store.nextId(changes),
-                        call.requestId(),
-                        term.time(),
-                        claimed,
-                        call.keepNanos(),
-                        full,
-                        incremental,
-                        call.continuous(),
-                        merges);
+                Changes changes = store.noteReplaced(term.leader().changes());
+                schedule = Schedule.starting(store.nextId(changes), call.requestId(), askedAt, claimed, call.options());
                 store.put(schedule, changes).commit();
                 store.doubt(schedule.id());
             }
             return view.describe(schedule);
         });
+    }
+
+    /** It visits the collection only for another key file, so the rest can be changed during an outage. */
+    private CompletableFuture<ScheduleInfo> alter(AlterSchedule call) {
+        term.requireTime();
+        Schedule schedule = find(call.schedule());
+        altered(schedule, call);
+        String keyFile = schedule.options().with(call.changes()).keyFile();
+        boolean keyMoves = !Objects.equals(keyFile, schedule.location().keyFile());
+        return (keyMoves ? requireSameKey(schedule.location(), keyFile) : completedFuture(0))
+                .thenCompose(_ -> {
+                    Schedule before = find(call.schedule());
+                    Schedule after = altered(before, call);
+                    return alterations.apply(
+                            before,
+                            keyMoves ? after.withLocation(after.location().withKeyFile(keyFile)) : after);
+                })
+                .thenApply(_ -> view.describe(find(call.schedule())));
+    }
+
+    private Schedule altered(Schedule schedule, AlterSchedule call) {
+        Schedule next = schedule.with(schedule.options().with(call.changes()), term.time());
+        requireSensible(next, schedule.options());
+        return next;
+    }
+
+    private CompletableFuture<Integer> requireSameKey(Location location, @Nullable String keyFile) {
+        Location moved = Location.parse(location.uri(), keyFile).withId(location.id());
+        return ask(moved, archive -> {
+                    DestinationCheck.requireCollection(archive, moved);
+                    if (keyFile != null
+                            && archive.ownership().keyId() != null
+                            && !archive.ownership().hasGivenKey()) {
+                        throw ArchiveException.refused(keyFile + " does not hold the collection's key, "
+                                + archive.ownership().keyId()
+                                + ". To give the collection a new one, run `backup change-key`");
+                    }
+                    archive.ownership().requirePresentKey();
+                    return true;
+                })
+                .thenCompose(_ -> requireOnEveryNode(moved));
+    }
+
+    private void requireSensible(Schedule schedule, ScheduleOptions before) {
+        ScheduleOptions options = schedule.options();
+        if (!options.policy().equals(Policy.NONE) && !term.cluster().has(Feature.SCHEDULE_POLICY)) {
+            throw Feature.SCHEDULE_POLICY.refusal();
+        }
+        if (options.merge() && !options.savesChanges()) {
+            throw new StillframeException(ErrorCode.ERR, ScheduleOptions.NOTHING_TO_MERGE);
+        }
+        Tiers tiers = options.policy().tiers();
+        tiers.requireSensible();
+        if (options.keepNanos() == 0
+                && !tiers.isEmpty()
+                && !tiers.equals(before.policy().tiers())) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "without --keep every backup stays, so keeping " + tiers + " would change nothing."
+                            + " Add --keep, the age up to which all backups stay, such as --keep 35d");
+        }
+        requireSensibleKeep(options.keepNanos(), schedule.full(), schedule.incremental());
     }
 
     /** So short a time is surely a mistake, such as 6m for six months, and would delete all older backups. */
@@ -120,7 +171,7 @@ final class ScheduleDesk {
     }
 
     /** The schedule that an earlier attempt at this call made. Refuses if there is no room for a new one. */
-    private @Nullable Schedule madeEarlier(CreateSchedule call, Location location) {
+    private @Nullable Schedule madeEarlier(AddSchedule call, Location location) {
         Schedule other = store.writingTo(location).orElse(null);
         if (other != null && other.requestId() != call.requestId()) {
             throw alreadyScheduled(other);
@@ -164,7 +215,9 @@ final class ScheduleDesk {
                         }
                     }
                     store.move(find(schedule.id()).withPaused(false), claimed);
-                    store.confirm(schedule.id(), term.leader().changes()).commit();
+                    store.noteReplaced(
+                                    store.confirm(schedule.id(), term.leader().changes()))
+                            .commit();
                     return completedFuture(view.describe(find(schedule.id())));
                 });
     }
@@ -296,6 +349,8 @@ final class ScheduleDesk {
 
     private static StillframeException alreadyScheduled(Schedule other) {
         return new StillframeException(
-                ErrorCode.ERR, other + " already backs up to that collection, or to a copy of it. Drop it first");
+                ErrorCode.ERR,
+                other
+                        + " already backs up to that collection, or to a copy of it. Change it with `schedule alter`, or drop it first");
     }
 }

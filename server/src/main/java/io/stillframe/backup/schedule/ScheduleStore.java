@@ -177,17 +177,27 @@ final class ScheduleStore implements SavedSchedules {
         return isUnconfirmed(id) ? changes.delete(unconfirmed, Term.rowKey(id)) : changes;
     }
 
+    Optional<DroppedSchedules.Unreplaced> unreplaced() {
+        return dropped.unreplaced();
+    }
+
+    /** An operator has said how often the cluster is to be backed up from now on. */
+    Changes noteReplaced(Changes changes) {
+        return dropped.noteReplaced(changes);
+    }
+
     void delete(long id) {
         Changes changes = confirm(id, term.leader().changes());
         ReadBacks.forget(term, id, changes);
         Schedule schedule = find(id);
         if (schedule != null) {
             dropped.add(id, sightingOf(schedule), changes);
+            dropped.awaitReplacement(schedule, changes);
         }
         if (schedule != null && schedule.merges()) {
             proofsOf(id).forget(deleteMerge(id, changes));
         }
-        // A schedule is changed by dropping it and creating another, which must find the unsaved history.
+        // Another may take its place, and must find the unsaved history.
         Duration retention = term.leader().settings().get(Setting.HISTORY_RETENTION);
         holdOf(id)
                 .ifPresent(hold -> changes.protect(

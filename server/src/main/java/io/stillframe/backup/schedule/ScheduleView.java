@@ -1,14 +1,13 @@
 package io.stillframe.backup.schedule;
 
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.Order;
-import io.stillframe.backup.jobs.Term;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -17,19 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes schedules for operators, and speaks up when backups are not being made. */
 final class ScheduleView {
-    /** A cluster that was backed up by hand this recently is taken to be looked after. */
-    private static final Duration BY_HAND_COUNTS_FOR = Duration.ofHours(25);
-
-    private final Term term;
     private final Coordinator coordinator;
     private final ScheduleStore store;
     private final Pruning pruning;
     private final ContinuousSchedules continuous;
     private final MergingSchedules merging;
     private final Surveys surveys;
+    private final Lapses lapses;
 
     ScheduleView(
-            Term term,
+            Lapses lapses,
             Coordinator coordinator,
             ScheduleStore store,
             Pruning pruning,
@@ -39,7 +35,7 @@ final class ScheduleView {
         this.surveys = surveys;
         this.merging = merging;
         this.continuous = continuous;
-        this.term = term;
+        this.lapses = lapses;
         this.coordinator = coordinator;
         this.store = store;
         this.pruning = pruning;
@@ -47,7 +43,7 @@ final class ScheduleView {
 
     ScheduleCalls.ScheduleList list() {
         return new ScheduleCalls.ScheduleList(
-                store.all().stream().map(this::describe).toList(), whyBackupsStopped());
+                store.all().stream().map(this::describe).toList(), lapses.whyBackupsStopped(), standby());
     }
 
     ScheduleInfo describe(Schedule schedule) {
@@ -66,7 +62,11 @@ final class ScheduleView {
                 schedule.paused(),
                 schedule.continuous(),
                 continuous.lagSeconds(schedule),
-                merging.describe(schedule));
+                merging.describe(schedule),
+                lapses.overdueSeconds(schedule),
+                surveys.keyId(schedule),
+                schedule.options(),
+                warnings(schedule));
     }
 
     /** The greatest of any schedule that merges. */
@@ -92,54 +92,36 @@ final class ScheduleView {
 
     List<String> warnings() {
         List<String> warnings = new ArrayList<>();
-        String stopped = whyBackupsStopped();
-        if (stopped != null) {
-            warnings.add("the cluster is not being backed up: " + stopped);
-        }
+        lapses.warning().ifPresent(warnings::add);
+        boolean stopped = lapses.whyBackupsStopped() != null;
         for (Schedule schedule : store.all()) {
-            if (schedule.paused() && stopped == null) {
+            if (schedule.paused() && !stopped) {
                 warnings.add(schedule + " is paused");
             }
-            if (schedule.missed() != null) {
-                warnings.add(schedule + " missed a backup: " + schedule.missed());
-            }
-            surveys.warning(schedule).ifPresent(warnings::add);
-            warnings.addAll(continuous.warnings(schedule));
-            warnings.addAll(merging.warnings(schedule));
-            String trouble = pruning.trouble(schedule.id());
-            if (trouble != null) {
-                warnings.add(schedule + " " + trouble);
-            }
-            surveys.damage(schedule).ifPresent(damage -> warnings.add(schedule + " found that " + damage));
+            warnings.addAll(warnings(schedule));
         }
+        return warnings;
+    }
+
+    private List<String> warnings(Schedule schedule) {
+        List<String> warnings = new ArrayList<>();
+        if (schedule.missed() != null) {
+            warnings.add(schedule + " missed a backup: " + schedule.missed());
+        }
+        surveys.warning(schedule).ifPresent(warnings::add);
+        warnings.addAll(continuous.warnings(schedule));
+        warnings.addAll(merging.warnings(schedule));
+        pruning.troubles(schedule).forEach(trouble -> warnings.add(schedule + " " + trouble));
+        surveys.damage(schedule).ifPresent(damage -> warnings.add(schedule + " found that " + damage));
         return warnings.stream().distinct().toList();
     }
 
-    /** Null for a cluster that has never had a schedule or taken another's place, since nothing has stopped there. */
-    private @Nullable String whyBackupsStopped() {
-        List<Schedule> schedules = store.all();
-        if (!schedules.isEmpty()) {
-            return schedules.stream().allMatch(Schedule::paused)
-                    ? "every schedule is paused. See `schedule list`, and run `schedule resume`"
-                    : null;
-        }
-        List<Job> complete = coordinator.all().stream()
-                .filter(job -> job.state() == JobState.COMPLETE)
-                .toList();
-        if (complete.stream().anyMatch(this::isRecentBackupByHand)) {
-            return null;
-        }
-        if (store.lastId() > 0) {
-            return "its last schedule was dropped. Run `schedule create`";
-        }
-        return complete.stream().anyMatch(job -> job.order().restoresAllKeys())
-                ? "it was restored, and has no schedule. Run `schedule create`"
-                : null;
-    }
-
-    private boolean isRecentBackupByHand(Job job) {
-        return job.kind().isBackup()
-                && job.order().schedule() == Order.BY_OPERATOR
-                && term.time() - job.startedAt() < BY_HAND_COUNTS_FOR.toNanos();
+    private @Nullable JobState standby() {
+        return coordinator.all().stream()
+                .filter(job -> job.order().restoresAllKeys())
+                .max(Comparator.comparingLong(Job::id))
+                .filter(job -> job.order().mode() == RestoreMode.FOLLOW)
+                .map(Job::state)
+                .orElse(null);
     }
 }

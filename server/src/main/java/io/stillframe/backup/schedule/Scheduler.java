@@ -64,8 +64,9 @@ public final class Scheduler {
         CrewMerger merger = new CrewMerger(term, store, crews);
         Coordinator coordinator = Coordinator.start(term, store, merger);
         Scheduler scheduler = new Scheduler(term, coordinator, store, crews, merger);
+        Lapses lapses = new Lapses(term, coordinator, store, scheduler.continuous);
         ScheduleView view = new ScheduleView(
-                term,
+                lapses,
                 coordinator,
                 scheduler.store,
                 scheduler.pruning,
@@ -90,7 +91,9 @@ public final class Scheduler {
         term.leader().reportUnprovedAge(view::unprovedSeconds);
         term.leader().addWarnings(ticking::warnings);
         term.leader().addWarnings(view::warnings);
-        new ScheduleDesk(term, scheduler.store, view).open();
+        Alterations alterations = new Alterations(
+                term, store, scheduler.held, scheduler.continuous, scheduler.merging, scheduler.pruning, lapses);
+        new ScheduleDesk(term, store, view, alterations).open();
         Succession.start(term, scheduler::collectionsInUse);
         return new SchedulesInRepair(coordinator, store, scheduler.continuous);
     }

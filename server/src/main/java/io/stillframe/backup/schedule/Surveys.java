@@ -59,6 +59,7 @@ final class Surveys {
     private final Set<Long> askedForFull = new HashSet<>();
     private final Map<Long, Boolean> onDamage = new HashMap<>();
     private final Map<Long, Period> gaps = new HashMap<>();
+    private final Map<Long, String> keyIds = new HashMap<>();
     private final Map<Long, ManifestScrub> scrubs = new HashMap<>();
 
     Surveys(Term term, Coordinator coordinator, ScheduleStore store, HeldHistory held, ContinuousSchedules continuous) {
@@ -82,6 +83,14 @@ final class Surveys {
             return;
         }
         running.add(id);
+        if (schedule.location().keyFile() != null) {
+            // Without the key, since its id matters most when its file is gone.
+            term.archives()
+                    .call(
+                            schedule.location().withKeyFile(null),
+                            archive -> Optional.ofNullable(archive.ownership().keyId()))
+                    .thenAccept(found -> found.ifPresent(keyId -> keyIds.put(id, keyId)));
+        }
         String clusterId = term.cluster().clusterId();
         long oldest = coordinator.times().firstUsable(term.leader().gcThreshold());
         long saved = store.reachOf(schedule).saved();
@@ -112,6 +121,12 @@ final class Surveys {
                     return Futures.delay(term.cluster().loop(), RETRY_PAUSE).thenAccept(_ -> {});
                 })
                 .whenComplete((_, _) -> running.remove(id));
+    }
+
+    /** That of the key which opens the collection, once it has been read. */
+    @Nullable
+    String keyId(Schedule schedule) {
+        return keyIds.get(schedule.id());
     }
 
     /** Names a period that the schedule should have saved, and no longer can. */

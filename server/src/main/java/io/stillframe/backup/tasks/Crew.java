@@ -4,6 +4,7 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.NodeStatus;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,24 +12,28 @@ import org.jspecify.annotations.Nullable;
 /** Those who do one schedule's tasks during a term: its collection's live workers or, if it has none, the live nodes. */
 public final class Crew {
     private final Term term;
-    private final @Nullable Workers workers;
+    private @Nullable Workers workers;
     private Location location;
+
+    public Crew(Term term, Location location) {
+        this.term = term;
+        this.location = location;
+    }
 
     /**
      * If it is to use workers, it shares them with the others of its collection, and has nobody until one of them has
      * {@linkplain #exchangeIfDue looked}.
      */
-    public Crew(Term term, Location location, boolean usesWorkers, List<Crew> others) {
-        this.term = term;
-        this.location = location;
-        workers = !usesWorkers
-                ? null
-                : others.stream()
-                        .filter(other -> other.location.isSameCollection(location))
-                        .flatMap(other -> Stream.ofNullable(other.workers))
-                        .findFirst()
-                        .orElseGet(() -> new Workers(term, location));
-        if (workers != null) {
+    public void useWorkers(boolean use, Collection<Crew> others) {
+        if (!use) {
+            close();
+            workers = null;
+        } else if (workers == null) {
+            workers = others.stream()
+                    .filter(other -> other.location.isSameCollection(location))
+                    .flatMap(other -> Stream.ofNullable(other.workers))
+                    .findFirst()
+                    .orElseGet(() -> new Workers(term, location));
             workers.join();
         }
     }

@@ -60,7 +60,7 @@ public record Location(
         return uri.equals(other.uri) || (id != null && id.equals(other.id));
     }
 
-    public Location withId(String collectionId) {
+    public Location withId(@Nullable String collectionId) {
         return new Location(uri, keyFile, collectionId, cluster, takeOver, pace, fingerprinted);
     }
 
@@ -77,7 +77,7 @@ public record Location(
     }
 
     public Location withPace(@Nullable Pace asked) {
-        if (asked == null || asked.equals(Pace.USUAL)) {
+        if (asked == null) {
             return this;
         }
         return new Location(uri, keyFile, id, cluster, takeOver, asked, fingerprinted);

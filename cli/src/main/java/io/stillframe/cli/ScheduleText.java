@@ -1,0 +1,84 @@
+package io.stillframe.cli;
+
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls.Merging;
+import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import io.stillframe.backup.api.ScheduleOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Schedules for people to read: a block of lines for each. */
+final class ScheduleText {
+    private ScheduleText() {}
+
+    static String of(List<ScheduleInfo> schedules) {
+        return schedules.isEmpty()
+                ? "No schedules."
+                : schedules.stream().map(ScheduleText::of).collect(Collectors.joining("\n\n"));
+    }
+
+    static String of(ScheduleInfo schedule) {
+        ScheduleOptions options = Objects.requireNonNullElse(schedule.options(), ScheduleOptions.DEFAULTS);
+        Table table = new Table()
+                .field("Schedule", schedule.schedule() + (schedule.paused() ? ", paused" : ""))
+                .field("Collection", schedule.uri())
+                .field("Key", schedule.options() == null ? null : key(options.keyFile(), schedule.keyId()))
+                .field(
+                        "Full",
+                        runs(schedule.full(), schedule.nextFull())
+                                + (options.fingerprint() ? ", with a fingerprint" : ""))
+                .field("Incremental", incrementals(schedule))
+                .field("Pace", pace(options.pace()))
+                .field("Keeps", keeps(schedule.keepSeconds(), options))
+                .field("Last success", schedule.lastSuccess() == 0 ? "none yet" : Text.time(schedule.lastSuccess()))
+                .field("Lag", schedule.lagSeconds() == null ? null : Text.seconds(schedule.lagSeconds()))
+                .field("Jobs", schedule.running().isEmpty() ? null : Text.list(schedule.running()))
+                .field("Missed", schedule.warnings().isEmpty() ? schedule.missed() : null);
+        Merging merge = schedule.merge();
+        if (merge != null) {
+            table.field("Merge", merge.progress() == null ? "not due" : Text.percent(merge.progress()))
+                    .field("Workers", merge.workers())
+                    .field(
+                            "Oldest unproved span",
+                            merge.unprovedSeconds() == null ? null : Text.seconds(merge.unprovedSeconds()));
+        }
+        schedule.warnings().forEach(warning -> table.field("Warning", warning));
+        return table.toString();
+    }
+
+    private static String key(@Nullable String file, @Nullable String id) {
+        return file == null ? "none" : id == null ? file : id + ", in " + file;
+    }
+
+    private static @Nullable String incrementals(ScheduleInfo schedule) {
+        return schedule.incremental() == null
+                ? null
+                : (schedule.continuous() ? "continuous, and " : "")
+                        + runs(schedule.incremental(), schedule.nextIncremental());
+    }
+
+    private static String runs(String cron, long next) {
+        return next == 0 ? cron : cron + " (next " + Text.time(next) + ")";
+    }
+
+    private static @Nullable String pace(Pace pace) {
+        if (pace.deadlineNanos() > 0) {
+            return "within "
+                    + Text.seconds(Duration.ofNanos(pace.deadlineNanos()).toSeconds());
+        }
+        return pace.bytesPerSecondMax() > 0 ? "at most " + Text.bytes(pace.bytesPerSecondMax()) + "/s a node" : null;
+    }
+
+    private static String keeps(long seconds, ScheduleOptions options) {
+        if (seconds == 0) {
+            return "all";
+        }
+        return Text.seconds(seconds)
+                + (options.policy().tiers().isEmpty()
+                        ? ""
+                        : ", and fulls: " + options.policy().tiers());
+    }
+}

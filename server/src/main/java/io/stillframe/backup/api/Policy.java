@@ -1,0 +1,17 @@
+package io.stillframe.backup.api;
+
+import io.stillframe.archive.Tiers;
+import java.util.Objects;
+
+/**
+ * The options of a schedule that version 0.7.1 would drop from its row, and that only a finalized cluster therefore takes.
+ * To add one, add a field here, whose absence means its default, and a line to the command line's {@code ScheduleOption}.
+ * It is then stored, altered, listed and inherited with the rest.
+ */
+public record Policy(Tiers tiers) {
+    public static final Policy NONE = new Policy(Tiers.NONE);
+
+    public Policy {
+        tiers = Objects.requireNonNullElse(tiers, Tiers.NONE);
+    }
+}
