@@ -18,11 +18,10 @@ The 3 s for replies come afterwards, so a last `EXEC` is answered too. Other con
 
 **Cost.** A stop takes up to 5 s longer if a client sits on a watch.
 
-## What stays open
+## What stayed open in 0.7.1
 
 A kill, a cut, or a transaction that outlasts the 5 s still breaks the connection. The next node then gets a greeting, `MULTI`, `SET` and `EXEC`.
-A new program that watches nothing sends the same bytes, and must be served. So [no server can fix that](redis-libraries-resend-after-a-reconnect.md).
-`RedisClientsTest` shows the loss as a known issue, and that `disableOfflineQueue` ends it. The manual now asks for that setting.
+A new program that watches nothing sends the same bytes, so we concluded that no server could fix it. Since 0.8.0 [both are refused](../cut-transactions.md) after a cut.
 
 | Option | Why it lost |
 |---|---|

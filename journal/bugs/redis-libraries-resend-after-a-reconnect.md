@@ -26,7 +26,9 @@ these libraries, would break programs that are right, and the new connection may
 
 Since 0.7.0 it also shows [a payment that is safe](../write-deadlines.md) with any library, and the guarantees list this as an assumption.
 
-**Tests.** `LettuceReconnectTest` shows both effects, and that the setting ends them. `PaymentTest` sends the payment with Lettuce's defaults.
+**Half of that was wrong.** A transaction that is cut can be refused, at a small cost to innocent programs, and [since 0.8.0 it is](../cut-transactions.md). A plain write that is sent twice remains.
+
+**Tests.** `LettuceReconnectTest` shows the repeated increment, and that the setting ends it. `PaymentTest` sends the payment with Lettuce's defaults.
 
 ## A write that a proxy holds up
 

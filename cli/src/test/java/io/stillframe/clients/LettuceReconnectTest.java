@@ -1,6 +1,7 @@
 package io.stillframe.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lettuce.core.ClientOptions;
 import io.lettuce.core.RedisClient;
@@ -12,17 +13,23 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
+import io.stillframe.cli.Launcher;
 import io.stillframe.cli.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What Lettuce makes of a connection that breaks just as a reply arrives. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LettuceReconnectTest {
     private static ProcessCluster cluster;
 
@@ -60,16 +67,32 @@ class LettuceReconnectTest {
     }
 
     @Test
-    void byDefaultLettuceSendsATransactionWithoutItsWatch() {
-        assertThat(balanceAfterABrokenWatch("default/balance")).isEqualTo("90");
-    }
-
-    @Test
-    void neitherHappensWithTheSettingThatTheManualGives() {
+    void theSettingThatTheManualGivesPreventsThat() {
         client.setOptions(ClientOptions.builder().autoReconnect(false).build());
 
         assertThat(countAfterABrokenIncrement("manual/count")).isEqualTo("1");
-        assertThat(balanceAfterABrokenWatch("manual/balance")).isEqualTo("150");
+    }
+
+    @Test
+    void aTransactionThatItSendsWithoutItsWatchIsRefused() {
+        assertThat(balanceAfterABrokenWatch("default/balance")).isEqualTo("150");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE) // It gets the first writes of Lettuce's new connections refused.
+    void soIsTheSecondHalfOfAMulti() throws InterruptedException {
+        RedisCommands<String, String> redis = client.connect().sync();
+        RedisCommands<String, String> other = client.connect().sync();
+        redis.mset(Map.of("ann", "100", "bob", "100"));
+        redis.multi();
+
+        breakDuring(() -> redis.decrby("ann", 60));
+        Launcher.eventually("the connection breaks", () -> !breakAtNextReply.get());
+        redis.incrby("bob", 60);
+
+        assertThatThrownBy(redis::exec).hasMessageStartingWith("UNKNOWN");
+        assertThat(other.mget("ann", "bob"))
+                .allMatch(account -> account.getValue().equals("100"));
     }
 
     private String countAfterABrokenIncrement(String key) {

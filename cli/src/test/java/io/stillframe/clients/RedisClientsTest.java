@@ -9,7 +9,6 @@ import io.lettuce.core.ScanArgs;
 import io.lettuce.core.ScanIterator;
 import io.lettuce.core.SetArgs;
 import io.lettuce.core.api.sync.RedisCommands;
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.TestTools;
 import io.stillframe.cli.Launcher;
 import io.stillframe.cli.ProcessCluster;
@@ -150,16 +149,11 @@ class RedisClientsTest {
         assertThat(node().run(script, cluster.resp(2)).output()).isEqualTo("done\n");
     }
 
-    @Test
-    void nodeRedisRunsNoExecWithoutItsWatchWhenItsConnectionBreaks() {
-        String change = node().run("node-redis-cut.cjs", cluster.resp(2), "{}").output();
-
-        KnownIssue.expectedToFail("overwritten", () -> assertThat(change).isEqualTo("kept\n"));
-    }
-
-    @Test
-    void nodeRedisRunsNoneWithTheSettingThatTheManualGives() {
-        assertThat(node().run("node-redis-cut.cjs", cluster.resp(2), "{\"disableOfflineQueue\": true}")
+    @ParameterizedTest
+    @ValueSource(strings = {"node-redis", "ioredis"})
+    @Order(Integer.MAX_VALUE) // It puts these libraries' new connections in doubt.
+    void nodeClientsRunNoExecWithoutItsWatchWhenTheirConnectionBreaks(String library) {
+        assertThat(node().run("cut-watch.cjs", library, cluster.resp(2), cluster.resp(0))
                         .output())
                 .isEqualTo("kept\n");
     }

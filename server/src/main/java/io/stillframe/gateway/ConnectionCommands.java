@@ -24,6 +24,10 @@ final class ConnectionCommands {
         return encoder;
     }
 
+    String libraryName() {
+        return libraryName;
+    }
+
     static Reply ping(Arguments arguments) {
         if (arguments.remaining() > 1) {
             throw Refusal.arity("ping");

@@ -73,7 +73,7 @@ final class Doorman extends ChannelInboundHandlerAdapter {
 
     private void admit(ChannelHandlerContext context, Bearer bearer, LongSupplier waitedNanos) {
         RedisSession session = new RedisSession(
-                gateway, bearer, Addresses.ofPeer(context.channel().remoteAddress()));
+                gateway, bearer, Addresses.ofPeer(context.channel().remoteAddress()), context.executor());
         if (!gateway.clients().tryAdd(session.pass().role())) {
             refuse(context, "ERR max number of clients reached");
             return;

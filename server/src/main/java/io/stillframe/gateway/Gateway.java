@@ -10,6 +10,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.stillframe.access.Guard;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.machine.NettyEnvironment;
 import io.stillframe.machine.Ports;
 import io.stillframe.machine.ServerLoops;
@@ -44,8 +45,9 @@ public final class Gateway implements AutoCloseable {
             GatewayLimits limits,
             Guard guard,
             RequestWatcher watcher,
+            @Nullable Cuts cuts,
             Function<Loop, Backend> newBackend) {
-        state = new GatewayState(limits, guard, watcher);
+        state = new GatewayState(limits, guard, watcher, cuts);
         for (Loop loop : loops.all()) {
             backends.put(loop, newBackend.apply(loop));
             LoopStalls ofLoop = new LoopStalls(loop::nanoTime);
@@ -92,6 +94,7 @@ public final class Gateway implements AutoCloseable {
                 GatewayLimits.of(environment.memory()),
                 guard,
                 watcher,
+                local.cuts(),
                 loop -> ClientBackend.open(environment, loop, largeLoop, unlimited, self, local));
     }
 
@@ -114,10 +117,14 @@ public final class Gateway implements AutoCloseable {
      */
     public CompletableFuture<Void> finish(Duration forTransaction, Duration forReplies) {
         finishing = true;
-        return CompletableFuture.allOf(channels.stream()
+        CompletableFuture<Void> answered = CompletableFuture.allOf(channels.stream()
                 .map(channel -> CompletableFuture.completedFuture(channel)
                         .thenComposeAsync(_ -> finish(channel, forTransaction, forReplies), channel.eventLoop()))
                 .toArray(CompletableFuture[]::new));
+        Cuts cuts = state.cuts();
+        return cuts == null
+                ? answered
+                : answered.handle((_, _) -> cuts).thenCompose(Cuts::leave).thenCompose(_ -> answered);
     }
 
     private static CompletableFuture<Void> finish(Channel channel, Duration forTransaction, Duration forReplies) {

@@ -4,15 +4,18 @@ import io.stillframe.access.Guard;
 import io.stillframe.environment.ClientCount;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.flow.MemoryBudget;
+import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.machine.Lobby;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.rpc.server.RequestWatcher;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What the connections of all loops share. */
 final class GatewayState {
     private final GatewayLimits limits;
     private final Guard guard;
+    private final @Nullable Cuts cuts;
     private final RequestWatcher watcher;
     private final ScanCommand scanCommand;
     private final AtomicLong lastConnectionId = new AtomicLong();
@@ -30,6 +33,11 @@ final class GatewayState {
     }
 
     GatewayState(GatewayLimits limits, Guard guard, RequestWatcher watcher) {
+        this(limits, guard, watcher, null);
+    }
+
+    GatewayState(GatewayLimits limits, Guard guard, RequestWatcher watcher, @Nullable Cuts cuts) {
+        this.cuts = cuts;
         this.watcher = watcher;
         this.guard = guard;
         this.limits = limits;
@@ -47,6 +55,12 @@ final class GatewayState {
 
     GatewayLimits limits() {
         return limits;
+    }
+
+    /** Null for a gateway without a node. */
+    @Nullable
+    Cuts cuts() {
+        return cuts;
     }
 
     Guard guard() {

@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ public interface OwnNode {
     /** The key's newest version, or null unless this node has it in memory, and need ask no follower. */
     @Nullable
     Version latestAtHand(Key key);
+
+    Cuts cuts();
 
     /** Whether the metadata leader has told this node that some node still runs 0.6.0. */
     boolean awaitsUpgrade();

@@ -50,6 +50,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private final RequestWatcher watcher;
     private final Future<?> stallChecks;
 
+    /** A request that cannot be interpreted yet. Nothing behind it is parsed meanwhile. */
+    private @Nullable Frame waiting;
+
     private long unsentBytes;
     private boolean pumpScheduled;
     private boolean inputEnded;
@@ -81,6 +84,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         presence.onInput();
+        session.onInput();
         unparsed.add((ByteBuf) message);
         startRequests();
     }
@@ -96,6 +100,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
             presence.onInputEnded();
+            session.onEnd(false);
             pump();
         }
     }
@@ -104,6 +109,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         stallChecks.cancel(false);
         scheduler.close();
+        session.onEnd(false);
         session.giveUpTransaction();
         discardInput();
         reportHeldBytes();
@@ -157,11 +163,12 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         }
         sendReplies();
         startRequests();
+        session.onPause(replies.isEmpty() && unsentBytes == 0);
         reportHeldBytes();
         if (stop != null && !takesCommands()) {
             stop.tookLast.complete(null);
         }
-        if (!unparsed.isEmpty() || !replies.isEmpty() || unsentBytes > 0) {
+        if (waiting != null || !unparsed.isEmpty() || !replies.isEmpty() || unsentBytes > 0) {
             return;
         }
         if (!parser.isInsideRequest()) {
@@ -169,7 +176,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         }
         if (session.hasEnded() || inputEnded) {
             channel.close();
-        } else if (stop != null && !takesCommands() && stop.answered.complete(null)) {
+        } else if (stop != null && !takesCommands() && !stop.answered.isDone()) {
+            session.onEnd(true);
+            stop.answered.complete(null);
             endOutput();
         }
     }
@@ -186,13 +195,13 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void startRequests() {
-        while (!unparsed.isEmpty() && takesCommands() && hasRoom()) {
+        while (waiting == null && !unparsed.isEmpty() && takesCommands() && hasRoom()) {
             Frame frame = parser.next(unparsed.getFirst());
             if (!unparsed.getFirst().isReadable()) {
                 unparsed.removeFirst().release();
             }
             if (frame != null) {
-                start(frame);
+                startOrAwait(frame);
             }
         }
         // A refusal leaves only after the replies before it, so those commands must not wait long either.
@@ -202,7 +211,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (!takesCommands()) {
             discardInput();
         }
-        if (!unparsed.isEmpty()) {
+        if (waiting != null || !unparsed.isEmpty()) {
             session.feeds().interrupt();
         }
         if (!inputEnded) {
@@ -215,6 +224,23 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             return true;
         }
         return !replies.isFull() && memory.mayPipeline();
+    }
+
+    private void startOrAwait(Frame frame) {
+        CompletableFuture<?> awaited = session.awaitedBy(frame);
+        waiting = awaited == null ? null : frame;
+        if (awaited == null) {
+            start(frame);
+            return;
+        }
+        awaited.whenCompleteAsync(
+                (_, _) -> {
+                    if (waiting != null) {
+                        startOrAwait(frame);
+                        pump();
+                    }
+                },
+                channel.eventLoop());
     }
 
     private void start(Frame frame) {
@@ -318,6 +344,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void discardInput() {
+        waiting = null;
         unparsed.forEach(ByteBuf::release);
         unparsed.clear();
     }
@@ -332,6 +359,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             socketBytes += input.capacity();
         }
         long replyBytes = replies.replyBytes() + session.feeds().heldBytes();
-        memory.report(parser.heldBytes() + session.heldBytes(), replyBytes, socketBytes);
+        long waitingBytes = waiting instanceof Frame.Words request ? request.heldBytes() : 0;
+        memory.report(parser.heldBytes() + session.heldBytes() + waitingBytes, replyBytes, socketBytes);
     }
 }

@@ -1,12 +1,17 @@
 package io.stillframe.gateway;
 
 import io.stillframe.access.Pass;
+import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.StillframeException;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one connection's requests into operations, in the order in which they arrived. */
@@ -28,6 +33,8 @@ final class RedisSession {
 
     private final GatewayState gateway;
     private final ConnectionCommands connection;
+    private final Bearer bearer;
+    private final Executor loop;
     private final Pass pass;
     private final ConnectionMemory memory;
     private final FeedPolls feeds;
@@ -37,8 +44,17 @@ final class RedisSession {
     /** Some libraries only log a refused SELECT, and go on with keys that are meant for another database. */
     private boolean wantsOtherDatabase;
 
+    /** Set once the connection has named a library that needs one. */
+    private @Nullable CutGuard guard;
+
     RedisSession(GatewayState gateway, Bearer bearer, String peerAddress) {
+        this(gateway, bearer, peerAddress, Runnable::run);
+    }
+
+    RedisSession(GatewayState gateway, Bearer bearer, String peerAddress, Executor loop) {
         this.gateway = gateway;
+        this.bearer = bearer;
+        this.loop = loop;
         pass = gateway.guard().passFor(bearer, peerAddress);
         memory = new ConnectionMemory(gateway, pass.role());
         feeds = new FeedPolls(memory);
@@ -81,9 +97,42 @@ final class RedisSession {
         transaction.giveUp();
     }
 
+    /** What must complete before the request can be interpreted, if anything. */
+    @Nullable
+    CompletableFuture<?> awaitedBy(Frame frame) {
+        if (guard == null || !guard.hasDoubts() || !(frame instanceof Frame.Words request)) {
+            return null;
+        }
+        Command command = Command.find(new Arguments(request.words()).keyword());
+        return command == null ? null : guard.awaitedBy(command, transaction.isOpen());
+    }
+
+    /** All that can be interpreted for now has been. */
+    void onPause(boolean allAnswered) {
+        if (guard != null) {
+            guard.noteMulti(transaction);
+            if (allAnswered) {
+                guard.trail().onAnswered();
+            }
+        }
+    }
+
+    void onInput() {
+        if (guard != null) {
+            guard.trail().onInput();
+        }
+    }
+
+    /** No more commands will come. With {@code agreed}, the client gets every reply. */
+    void onEnd(boolean agreed) {
+        if (guard != null) {
+            guard.trail().close(agreed);
+        }
+    }
+
     RedisOperation interpret(Frame frame) {
         return switch (frame) {
-            case Frame.Words request -> interpret(new Arguments(request.words()), request.heldBytes());
+            case Frame.Words request -> interpret(request);
             case Frame.Skipped(var command, Refusal refusal) -> {
                 feeds.interrupt();
                 yield refuse(command, refusal);
@@ -92,7 +141,8 @@ final class RedisSession {
         };
     }
 
-    private RedisOperation interpret(Arguments arguments, long heldBytes) {
+    private RedisOperation interpret(Frame.Words request) {
+        Arguments arguments = new Arguments(request.words());
         String keyword = arguments.keyword();
         Command command = Command.find(keyword);
         if (command != Command.SF_CHANGES && command != Command.QUIT) {
@@ -107,7 +157,10 @@ final class RedisSession {
                             + arguments.quoteRest()));
         }
         try {
-            return interpret(command, arguments, heldBytes);
+            if (guard != null && command.access == Command.Access.WRITE) {
+                guard.onWrite(request.words(), transaction.isOpen());
+            }
+            return interpret(command, arguments, request.heldBytes());
         } catch (Refusal refusal) {
             return refuse(command, refusal);
         }
@@ -223,20 +276,20 @@ final class RedisSession {
             case SF_DEL -> VersionCommands.del(arguments);
             case SF_TXN -> VersionCommands.txn(arguments);
             case MULTI -> multi();
-            case EXEC -> closeTransaction(command).exec();
+            case EXEC -> exec();
             case DISCARD -> discard();
-            case WATCH -> transaction.watch(arguments.remainingKeys());
+            case WATCH -> watch(arguments.remainingKeys());
             case UNWATCH -> unwatch();
             case PING -> new RedisOperation.Answer(ConnectionCommands.ping(arguments));
             case ECHO -> new RedisOperation.Answer(Reply.bulk(arguments.bytes()));
             case SELECT -> select(arguments);
             case AUTH -> new RedisOperation.Answer(ConnectionCommands.auth(arguments));
             case HELLO -> new RedisOperation.Answer(connection.hello(arguments));
-            case CLIENT -> new RedisOperation.Answer(connection.client(arguments));
+            case CLIENT -> client(arguments);
             case INFO -> new RedisOperation.Answer(ServerCommands.info(arguments, gateway));
             case COMMAND -> new RedisOperation.Answer(ServerCommands.command(arguments));
             case CONFIG -> new RedisOperation.Answer(ServerCommands.config(arguments));
-            case QUIT -> end(Reply.OK);
+            case QUIT -> quit();
         };
     }
 
@@ -249,22 +302,62 @@ final class RedisSession {
         return RedisOperation.Answer.OK;
     }
 
+    private RedisOperation client(Arguments arguments) {
+        Reply reply = connection.client(arguments);
+        Cuts cuts = gateway.cuts();
+        if (guard == null && cuts != null) {
+            guard = CutGuard.of(cuts, loop, connection.libraryName(), bearer);
+        }
+        return new RedisOperation.Answer(reply);
+    }
+
+    private RedisOperation watch(List<Key> keys) {
+        return guard == null
+                ? transaction.watch(keys, CompletableFuture.allOf(), _ -> {})
+                : guard.watch(transaction, keys);
+    }
+
     private RedisOperation multi() {
         transaction.open();
-        return RedisOperation.Answer.OK;
+        return guard == null ? RedisOperation.Answer.OK : guard.multi(transaction);
+    }
+
+    private RedisOperation exec() {
+        if (guard != null && !transaction.isOpen() && guard.onStrayEnd()) {
+            return new RedisOperation.Answer(CutGuard.CUT_EXEC);
+        }
+        Transaction closed = closeTransaction(Command.EXEC);
+        return guard == null ? closed.exec() : guard.exec(closed);
     }
 
     private RedisOperation discard() {
+        if (guard != null && !transaction.isOpen()) {
+            guard.onStrayEnd();
+        }
         closeTransaction(Command.DISCARD);
+        forgetTransaction();
         return RedisOperation.Answer.OK;
     }
 
     /** After MULTI it changes nothing: it would run only once the watches have been checked. */
     private RedisOperation unwatch() {
         if (!transaction.isOpen()) {
-            transaction = new Transaction();
+            forgetTransaction();
         }
         return RedisOperation.Answer.OK;
+    }
+
+    private RedisOperation quit() {
+        forgetTransaction();
+        onEnd(true);
+        return end(Reply.OK);
+    }
+
+    private void forgetTransaction() {
+        transaction = new Transaction();
+        if (guard != null) {
+            guard.discard();
+        }
     }
 
     private Transaction closeTransaction(Command command) {

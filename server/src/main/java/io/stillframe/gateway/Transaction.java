@@ -1,6 +1,7 @@
 package io.stillframe.gateway;
 
 import io.stillframe.gateway.Outlines.Outline;
+import io.stillframe.gateway.cuts.Suspicion;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class Transaction {
     private List<Queued> queued = new ArrayList<>();
     private BitSet counting = new BitSet(0);
     private SetsIfAbsent setsIfAbsent = new SetsIfAbsent();
+    private Reply unmet = Reply.NIL_ARRAY;
     private long heldBytes;
     private boolean open;
     private boolean aborted;
@@ -51,7 +54,7 @@ final class Transaction {
 
     /** Whether it has begun, with WATCH or MULTI. One that was given up counts, since its client does not know. */
     boolean isUnderWay() {
-        return open || lostAWatch || !watches.isEmpty();
+        return open || hasWatches();
     }
 
     void open() {
@@ -82,15 +85,40 @@ final class Transaction {
         heldBytes += bytes;
     }
 
-    RedisOperation watch(List<Key> keys) {
+    boolean hasWatches() {
+        return lostAWatch || !watches.isEmpty();
+    }
+
+    /** It is answered once {@code noted} is complete. The listener hears its timestamps first, or null if it failed. */
+    RedisOperation watch(List<Key> keys, CompletableFuture<?> noted, Consumer<long @Nullable []> listener) {
         Watch watch = new Watch(keys);
         watches.add(watch);
         return new RedisOperation.Deferred(
                 keys,
-                backend -> Outlines.unchangedSince(backend, keys).thenApply(timestamps -> {
-                    watch.timestamps = timestamps;
-                    return Reply.OK;
-                }));
+                backend -> Outlines.unchangedSince(backend, keys)
+                        .thenCombine(noted, (timestamps, _) -> {
+                            watch.timestamps = timestamps;
+                            return Reply.OK;
+                        })
+                        .whenComplete((_, _) -> listener.accept(watch.timestamps)));
+    }
+
+    /** In place of EXEC. Only a program that has watched keys looks for nil. */
+    RedisOperation refuse(Reply withoutWatches) {
+        return aborted ? exec() : new RedisOperation.Answer(hasWatches() ? Reply.NIL_ARRAY : withoutWatches);
+    }
+
+    /** EXEC under watches of other connections too, one of which may be its own. */
+    RedisOperation execUnder(List<Suspicion.Watch> inherited, Reply ifOnlyThoseFail) {
+        if (!hasWatches()) {
+            unmet = ifOnlyThoseFail;
+        }
+        for (Suspicion.Watch other : inherited) {
+            Watch watch = new Watch(List.of(other.key()));
+            watch.timestamps = new long[] {other.since()};
+            watches.add(watch);
+        }
+        return exec();
     }
 
     void add(RedisOperation operation) {
@@ -175,7 +203,7 @@ final class Transaction {
     }
 
     private CompletableFuture<Reply> writeIfUnchanged(Backend backend) {
-        Map<Key, Condition> earliest = new LinkedHashMap<>();
+        Map<Key, Long> earliest = new LinkedHashMap<>();
         for (Watch watch : watches) {
             long[] timestamps = watch.timestamps;
             if (timestamps == null) {
@@ -183,16 +211,18 @@ final class Transaction {
             }
             for (int i = 0; i < timestamps.length; i++) {
                 Key key = watch.keys.get(i);
-                earliest.putIfAbsent(key, new Condition.UnchangedSince(key, timestamps[i]));
+                earliest.merge(key, timestamps[i], Math::min);
             }
         }
+        List<Condition> conditions = new ArrayList<>();
+        earliest.forEach((key, since) -> conditions.add(new Condition.UnchangedSince(key, since)));
         return setsIfAbsent
-                .write(backend, new CountingSteps(steps, counting), List.copyOf(earliest.values()))
+                .write(backend, new CountingSteps(steps, counting), conditions)
                 .thenApply(this::replyTo);
     }
 
     private Reply replyTo(Response.Written written) {
-        return written.applied() ? replies(written.results(), written.timestamp()) : Reply.NIL_ARRAY;
+        return written.applied() ? replies(written.results(), written.timestamp()) : unmet;
     }
 
     private Reply replies(List<StepResult> results, long now) {

@@ -268,6 +268,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
         return switch (item) {
             case IDENTITY -> data.resolve("identity.json");
             case TIMELINES -> data.resolve("timelines.json");
+            case TRANSACTIONS -> root.resolve("transactions.json");
             case PEERS -> root.resolve("peers.json");
         };
     }

@@ -6,6 +6,7 @@ import io.stillframe.disk.FailedReadException;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Release;
 import io.stillframe.gateway.OwnNode;
+import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
@@ -60,6 +61,7 @@ public final class Node implements Self, OwnNode {
     private final Watcher watcher;
     private final Loop loop;
     private final NodeFiles files;
+    private final Cuts cuts;
     private final RpcServer server;
     private final RpcCaller caller;
     private final CompletableFuture<Enrolment> enrolment;
@@ -82,6 +84,7 @@ public final class Node implements Self, OwnNode {
         Environment environment = config.environment();
         loop = environment.newLoop("control");
         files = new NodeFiles(config.disk(), environment.newWorkers("files", 1), loop);
+        cuts = new Cuts(loop);
         server = new RpcServer(environment, this, guard, watcher.requests());
         loop.repeat(RpcServer.REVIEW_PERIOD, server::reviewBacklogs);
         caller = new RpcCaller(environment, loop, this);
@@ -120,6 +123,11 @@ public final class Node implements Self, OwnNode {
     public @Nullable Ranges ranges() {
         Replicas open = replicas;
         return open == null ? null : open.ranges();
+    }
+
+    @Override
+    public Cuts cuts() {
+        return cuts;
     }
 
     @Override
@@ -353,6 +361,11 @@ public final class Node implements Self, OwnNode {
                 () -> started.diskUse().full(),
                 open.identity().replicasToCreate());
         guard.serveUsersWhile(started.agent()::hasCurrentRights);
+        cuts.start(
+                started.agent(),
+                open.roster(),
+                new NoteFile(files, config.disk()),
+                config.environment().newRandom().nextLong());
         services.complete(started);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")
                 .whenComplete((_, _) -> {

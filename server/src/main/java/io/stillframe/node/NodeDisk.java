@@ -20,7 +20,9 @@ public interface NodeDisk {
         /** Peers' addresses and the settings. It stays when the data is set aside, so that the node can rejoin. */
         PEERS,
         /** The timelines that bind the node. */
-        TIMELINES
+        TIMELINES,
+        /** Which nodes have Redis transactions that a library would go on with after a break. */
+        TRANSACTIONS
     }
 
     /** Null if it was never written. */

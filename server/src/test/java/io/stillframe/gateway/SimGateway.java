@@ -1,8 +1,10 @@
 package io.stillframe.gateway;
 
+import io.stillframe.access.Guard;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Environment;
 import io.stillframe.rpc.Self;
+import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 
@@ -16,7 +18,11 @@ public final class SimGateway {
     private SimGateway() {}
 
     public static void start(Environment environment, String address, ClientOptions cluster, Self self, OwnNode local) {
-        GatewayState state = new GatewayState(new GatewayLimits(CONNECTIONS_MAX, environment.memory(), STALL_TIMEOUT));
+        GatewayState state = new GatewayState(
+                new GatewayLimits(CONNECTIONS_MAX, environment.memory(), STALL_TIMEOUT),
+                Guard.withoutLog(),
+                RequestWatcher.NONE,
+                local.cuts());
         Loop loop = environment.newLoop("redis");
         SimEventLoop eventLoop = new SimEventLoop(loop);
         ClientOptions unlimited = cluster.withOutstandingBytesMax(Long.MAX_VALUE);

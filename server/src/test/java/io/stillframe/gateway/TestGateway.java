@@ -28,6 +28,7 @@ final class TestGateway implements AutoCloseable {
                 limits,
                 Guard.withoutLog(),
                 RequestWatcher.NONE,
+                null,
                 _ -> backend);
     }
 

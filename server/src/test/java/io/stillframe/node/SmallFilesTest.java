@@ -8,6 +8,7 @@ import io.stillframe.node.NodeDisk.Item;
 import io.stillframe.protocol.Json;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,7 +63,8 @@ class SmallFilesTest {
     @Test
     void theFilesOfEarlierReleasesGetChecksums() {
         third.kill();
-        for (Item item : Item.values()) {
+        List<Item> items = List.of(Item.IDENTITY, Item.PEERS, Item.TIMELINES);
+        for (Item item : items) {
             third.disk.write(item, withoutChecksum(item).getBytes(UTF_8));
         }
 
@@ -70,7 +72,7 @@ class SmallFilesTest {
         cluster.awaitServing();
 
         assertThat(third.id()).isEqualTo(3);
-        assertThat(Item.values()).allMatch(item -> CheckedFile.hasChecksum(third.disk.read(item)));
+        assertThat(items).allMatch(item -> CheckedFile.hasChecksum(third.disk.read(item)));
     }
 
     private String textOf(Item item) {

@@ -9,7 +9,12 @@ class ReachTest {
     @Test
     void pipelinesAndTransactionsThroughTheGatewayFitTheOneOrder() {
         assertThat(Scenario.REDIS.eventsOfFirst(12))
-                .contains("Redis commands: answered", "Redis commands: UNKNOWN", "Redis EXEC: nil", "segments damaged");
+                .contains(
+                        "Redis commands: answered",
+                        "Redis commands: UNKNOWN",
+                        "Redis EXEC: nil",
+                        "Redis transactions: cut",
+                        "segments damaged");
     }
 
     @Test

@@ -26,6 +26,9 @@ interface Application {
                 .toList();
         List<Application> all = new ArrayList<>(users);
         IntStream.rangeClosed(1, redisUsers).forEach(number -> all.add(new RedisUser(world, "redis" + number)));
+        if (shape.has(Extra.REDIS) && !shape.has(Extra.UPGRADE)) {
+            all.add(new LibraryUser(world));
+        }
         users.forEach(user -> user.introduce(all));
         all.addAll(Bank.open(world, List.copyOf(all)));
         all.addAll(Tenant.startAll(world));

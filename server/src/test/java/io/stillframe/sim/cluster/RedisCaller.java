@@ -38,6 +38,9 @@ final class RedisCaller {
 
     final RedisLink link;
 
+    /** Whether it has named a library whose EXEC may be refused for another connection's sake. */
+    boolean mayBeInDoubt;
+
     private final Simulator simulator;
     private final History history;
     private final Keyspace keys;
@@ -60,6 +63,11 @@ final class RedisCaller {
     @Nullable
     Key watchedKey() {
         return pendingWatch == null ? null : pendingWatch.key();
+    }
+
+    /** Goes on as if the other's WATCH had been sent on this connection. */
+    void takeWatchOf(RedisCaller other) {
+        pendingWatch = other.pendingWatch;
     }
 
     void get(List<Key> wanted) {
@@ -156,6 +164,8 @@ final class RedisCaller {
             Watch watch = pending == null ? null : pending.answer().join();
             if (pending != null && watch == null) {
                 require(reply == null, "EXEC ran although its WATCH had failed");
+                history.failWrite(call, ErrorCode.UNAVAILABLE);
+            } else if (reply == null && mayBeInDoubt && watch != null) {
                 history.failWrite(call, ErrorCode.UNAVAILABLE);
             } else if (reply == null) {
                 simulator.count("Redis EXEC: nil");

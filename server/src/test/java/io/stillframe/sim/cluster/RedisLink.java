@@ -34,6 +34,7 @@ final class RedisLink implements Network.Receiver {
     private final Queue<Unanswered> unanswered = new ArrayDeque<>();
     private ByteBuffer input = ByteBuffer.allocate(0);
     private boolean open = true;
+    private boolean failed;
 
     RedisLink(SimProcess process, Loop loop, RandomGenerator random, String address) {
         this.loop = loop;
@@ -43,6 +44,11 @@ final class RedisLink implements Network.Receiver {
 
     boolean isOpen() {
         return open;
+    }
+
+    /** Whether any command has got an error, or no reply. */
+    boolean hasFailed() {
+        return failed;
     }
 
     int unanswered() {
@@ -57,7 +63,7 @@ final class RedisLink implements Network.Receiver {
     void add(List<String> words, Consumer<@Nullable Object> then) {
         unsent.append("*%d\r\n".formatted(words.size()));
         words.forEach(word -> unsent.append("$%d\r\n%s\r\n".formatted(word.length(), word)));
-        unanswered.add(new Unanswered(loop.nanoTime(), then));
+        unanswered.add(new Unanswered(loop.nanoTime(), then.andThen(reply -> failed |= reply instanceof Failure)));
     }
 
     /** As with TCP, the bytes may be cut anywhere. */
@@ -109,12 +115,17 @@ final class RedisLink implements Network.Receiver {
         String line = readLine();
         return switch (type) {
             case '+' -> line;
-            case '-' -> new Failure(ErrorCode.valueOf(line.split(" ", 2)[0]), line);
+            case '-' -> new Failure(codeOf(line.split(" ", 2)[0]), line);
             case ':' -> Long.valueOf(line);
             case '$' -> line.equals("-1") ? null : readBulk(Integer.parseInt(line));
             case '*' -> line.equals("-1") ? null : readArray(Integer.parseInt(line));
             default -> throw new AssertionError("The gateway sent no RESP2: " + (char) type + line);
         };
+    }
+
+    /** EXEC may be discarded only after an error, as when a node that is cut off has refused MULTI. */
+    private ErrorCode codeOf(String prefix) {
+        return prefix.equals("EXECABORT") && failed ? ErrorCode.UNAVAILABLE : ErrorCode.valueOf(prefix);
     }
 
     private String readBulk(int length) {

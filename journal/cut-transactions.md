@@ -1,0 +1,70 @@
+# Transactions that a reconnecting library cuts
+
+## The problem
+
+Lettuce, ioredis and node-redis replace a broken connection silently, and go on. On real processes of 0.7.1, ioredis ran `EXEC` without its `WATCH`, and a balance of 150 became 90.
+Lettuce sent the second half of a transfer outside its `MULTI`, and 200 became 260.
+
+[We had called that unfixable](bugs/redis-libraries-resend-after-a-reconnect.md), since the second connection greets exactly as a new program does. That rules out serving both rightly,
+but not refusing both. The aim was the lightest design that refuses only after such a library's transaction may have been cut, and adds no round trip to other requests.
+
+## What a cut is
+
+| The old connection | The new one sends | What shows it |
+|---|---|---|
+| Had a `WATCH` | `MULTI` to `EXEC` | Nothing. The watch must be inherited, or the `EXEC` refused |
+| Had an open `MULTI` | Plain writes, and then a stray `EXEC` | Nothing, until it is too late |
+| Had sent `EXEC`, whose reply was lost | The transaction again, without its `WATCH`, or its tail | The same words |
+
+The first design ended a transaction at its `EXEC`, and so missed the third row. Yet a busy transaction spends most of its time waiting for that reply. It also decides the
+refusal's code: the first copy may have committed, so nil or `EXECABORT` would make a careful program pay twice. The refusal is `UNKNOWN`.
+
+## Options
+
+Only the last was built. The others lost on paper.
+
+| Option | Cost while all is well | Why it lost |
+|---|---|---|
+| Each node remembers only its own cuts | None | It misses a death, and a return to another node. This is what runs until an upgrade is final |
+| A new connection asks every node, and silence means a cut | 60 calls a connection | Any death refuses programs that never made a transaction |
+| Note each transaction at two other nodes | Two rounds of calls a transaction | More calls than the transaction itself, and a restart of all nodes loses the notes |
+| Keep notes in the metadata group | A commit a note | Transactions would stop while that group is down |
+| Push notes to all nodes, so that connections ask nobody | 60 calls a note | A node that missed one does not know it, unless all hold leases on the list |
+| TCP keepalives, to tell a silent client from a lost one | None | A proxy answers them for a client that it has lost |
+| **Note only that a node has such transactions, and ask it for the rest** | See below | |
+
+## The design
+
+A node keeps its transactions' details in its own memory. Five *keepers* hold one note for each node, which lists the libraries and certificates that have a `WATCH` or a `MULTI` there.
+A reply to one of those waits until a majority has the note on disk. The note stands until there has been none for a second, so steady traffic renews it every 4 s and waits for nothing.
+
+When a connection names one of these libraries, its node reads the notes from a majority, and asks the nodes that they name. Connections that arrive meanwhile share the next round.
+A node that is asked waits until each open transaction has ended, shown life, or been silent for a second. It answers with the watches of the silent and the broken ones, and with hashes of the writes whose
+replies may be lost. No answer, or an answer from a new process, means that anything may have been cut.
+
+Inheriting watches was not in the first plan, which refused outright. But then one forgotten `WATCH` in a pool fails every new connection's first `EXEC`. The hashes are there for the same reason: a program that
+closes its connection right after `EXEC` looks just like one that lost the reply.
+
+ioredis and node-redis send a `MULTI` in one piece, and drop its rest if it is half answered. So theirs is noted only if it is still open when the input pauses. Lettuce's always is.
+
+## Cost
+
+| Who | Pays |
+|---|---|
+| Other libraries, and Java | Nothing |
+| A new connection of these libraries | Two rounds of five calls, beside its greeting. Its first write waits only for what is left of them, and for the nodes that have transactions |
+| A node's first such transaction after a quiet second | One round trip, beside the `WATCH`'s own read. After six quiet seconds, also a sync at the keepers |
+| Every other such transaction | A lock, and a CRC of its writes |
+| Every node | A timer of 250 ms |
+| An innocent connection, for a minute after a cut | One refused `EXEC`, or 5 s of refused writes |
+
+## What it misses
+
+- A library that does not name itself, and a transaction that pauses for over a minute, or for over 5 s in the tail of a `MULTI`.
+- A lost reply to `EXEC`, if the node sees no break within a second and the library comes back later than that. That is a repeated write, which [needs a deadline and a key](write-deadlines.md).
+- The keepers are chosen from each node's own list of members. If three of the five change within one renewal, two majorities need not meet.
+
+## Tests
+
+`CutTransactionTest` makes ten kinds of cut, and checks that nobody is refused when no transaction was under way. `LettuceReconnectTest` and `RedisClientsTest` use the real libraries.
+In the simulator's `redis` scenario, `LibraryUser` goes on with its transaction on a new connection, and the history judges that `EXEC` by the old watch.

@@ -1,0 +1,94 @@
+package io.stillframe.gateway.cuts;
+
+import io.stillframe.environment.Feature;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.Member;
+import io.stillframe.meta.Roster;
+import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The few nodes that keep notes. Every node picks the same from its list of members, without the metadata group. */
+final class Keepers {
+    private static final int COUNT = 5;
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final Cluster cluster;
+    private final Roster roster;
+
+    Keepers(Cluster cluster, Roster roster) {
+        this.cluster = cluster;
+        this.roster = roster;
+    }
+
+    /** Calls them all and this node, and gives the answers so far once a majority of the keepers have answered. */
+    <R> CompletableFuture<List<R>> callMajority(Call<R> call) {
+        List<Integer> keepers = cluster.has(Feature.TRANSACTION_NOTES) ? choose() : List.of(cluster.nodeId());
+        Tally<R> tally = new Tally<>(keepers.size());
+        if (!keepers.contains(cluster.nodeId())) {
+            cluster.call(cluster.nodeId(), call, TIMEOUT).thenAccept(tally.answers::add);
+        }
+        keepers.forEach(node -> cluster.call(node, call, TIMEOUT).whenComplete((answer, failure) -> {
+            if (failure == null) {
+                tally.onAnswer(answer);
+            } else {
+                tally.onFailure();
+            }
+        }));
+        return tally.result;
+    }
+
+    /** The zones take turns, so that the loss of one leaves a majority. */
+    private List<Integer> choose() {
+        record Candidate(int placeInZone, int node) {}
+        Map<String, Integer> taken = new HashMap<>();
+        List<Candidate> candidates = new ArrayList<>();
+        for (int node : roster.nodes()) {
+            Member member = roster.member(node);
+            if (member != null && !member.dead()) {
+                candidates.add(new Candidate(taken.merge(member.zone(), 1, Integer::sum), node));
+            }
+        }
+        return candidates.isEmpty()
+                ? List.of(cluster.nodeId())
+                : candidates.stream()
+                        .sorted(Comparator.comparingInt(Candidate::placeInZone))
+                        .limit(COUNT)
+                        .map(Candidate::node)
+                        .toList();
+    }
+
+    private static final class Tally<R> {
+        final List<R> answers = new ArrayList<>();
+        final CompletableFuture<List<R>> result = new CompletableFuture<>();
+        private int needed;
+        private int spare;
+
+        Tally(int keepers) {
+            needed = keepers / 2 + 1;
+            spare = keepers - needed;
+        }
+
+        void onAnswer(R answer) {
+            answers.add(answer);
+            if (--needed == 0) {
+                result.complete(List.copyOf(answers));
+            }
+        }
+
+        void onFailure() {
+            if (--spare < 0) {
+                result.completeExceptionally(new StillframeException(
+                        ErrorCode.UNAVAILABLE,
+                        "this node reaches too few others to keep a transaction from being cut"));
+            }
+        }
+    }
+}

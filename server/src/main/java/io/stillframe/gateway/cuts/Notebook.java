@@ -1,0 +1,111 @@
+package io.stillframe.gateway.cuts;
+
+import io.stillframe.environment.Feature;
+import io.stillframe.meta.Cluster;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** A keeper's notes. A topic is on its disk before it answers, so notes outlast a restart of all nodes. */
+final class Notebook {
+    /** A topic that comes back within this time costs no write. */
+    private static final long SETTLING_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** With {@code isLast}, the node is stopping. */
+    record KeepNote(Note note, boolean isLast) implements Call<Call.Ok> {}
+
+    record FetchNotes() implements Call<Notes> {}
+
+    record Notes(List<Note> notes) {}
+
+    private static final class Entry {
+        Note note;
+        long heardNanos;
+        long changedNanos;
+
+        /** The note's topics, and those that it has had lately. */
+        List<Topic> onDisk;
+
+        CompletableFuture<?> saved = CompletableFuture.allOf();
+
+        Entry(Note note, List<Topic> onDisk, long heardNanos) {
+            this.note = note;
+            this.onDisk = onDisk;
+            this.heardNanos = heardNanos;
+            changedNanos = heardNanos;
+        }
+    }
+
+    private final Cluster cluster;
+    private final Rounds<Call.Ok> saves;
+    private final Map<Long, Entry> byRun = new LinkedHashMap<>();
+
+    Notebook(Cluster cluster, NoteStore store) {
+        this.cluster = cluster;
+        saves = new Rounds<>(() -> store.save(toSave()).thenApply(_ -> new Call.Ok()));
+        CompletableFuture<Void> loaded = store.load()
+                .thenAccept(notes -> notes.forEach(note -> byRun.put(
+                        note.run(),
+                        new Entry(note, note.topics(), cluster.loop().nanoTime()))));
+        cluster.handle(KeepNote.class, Role.NODE, call -> loaded.thenCompose(_ -> keep(call)));
+        cluster.handle(
+                FetchNotes.class,
+                Role.NODE,
+                _ -> loaded.thenApply(_ -> new Notes(
+                        byRun.values().stream().map(entry -> entry.note).toList())));
+    }
+
+    /** A node that no longer renews its note is gone, and a minute later so is the doubt about its transactions. */
+    void tidy() {
+        long nowNanos = cluster.loop().nanoTime();
+        for (Entry entry : List.copyOf(byRun.values())) {
+            if (nowNanos - entry.heardNanos > Cuts.MEMORY.toNanos()) {
+                byRun.remove(entry.note.run());
+                setOnDisk(entry, List.of());
+            } else if (nowNanos - entry.changedNanos > SETTLING_NANOS) {
+                setOnDisk(entry, entry.note.topics());
+            }
+        }
+    }
+
+    private CompletableFuture<Call.Ok> keep(KeepNote call) {
+        Note note = call.note();
+        long nowNanos = cluster.loop().nanoTime();
+        Entry entry = byRun.computeIfAbsent(note.run(), _ -> new Entry(note, List.of(), nowNanos));
+        if (entry.note.sequence() <= note.sequence()) {
+            if (!entry.note.topics().equals(note.topics())) {
+                entry.changedNanos = nowNanos;
+            }
+            entry.note = note;
+            entry.heardNanos = nowNanos;
+            setOnDisk(
+                    entry,
+                    call.isLast()
+                            ? note.topics()
+                            : Stream.concat(entry.onDisk.stream(), note.topics().stream())
+                                    .distinct()
+                                    .toList());
+        }
+        return entry.saved.thenApply(_ -> new Call.Ok());
+    }
+
+    private void setOnDisk(Entry entry, List<Topic> topics) {
+        if (cluster.has(Feature.TRANSACTION_NOTES)
+                && !(topics.containsAll(entry.onDisk) && entry.onDisk.containsAll(topics))) {
+            entry.onDisk = topics;
+            entry.saved = saves.join();
+        }
+    }
+
+    private List<Note> toSave() {
+        return byRun.values().stream()
+                .filter(entry -> !entry.onDisk.isEmpty())
+                .map(entry -> new Note(entry.note.node(), entry.note.run(), Note.UNORDERED, entry.onDisk))
+                .toList();
+    }
+}

@@ -1,0 +1,283 @@
+package io.stillframe.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stillframe.client.ClientOptions;
+import io.stillframe.gateway.SimGateway;
+import io.stillframe.meta.Admin;
+import io.stillframe.net.Connection;
+import io.stillframe.net.Network;
+import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Libraries that replace a broken connection silently, and send the rest of a transaction on the new one. */
+class CutTransactionTest {
+    private TestCluster cluster;
+    private SimProcess program;
+    private TestNode first;
+    private TestNode other;
+
+    enum Cut {
+        CLOSED,
+        CLOSED_AND_SAME_NODE,
+        BROKEN_AT_THE_CLIENT_ONLY,
+        KILLED,
+        FROZEN,
+        CUT_OFF,
+        RESTARTED,
+        RESTARTED_MUCH_LATER,
+        ALL_KILLED_AND_IT_STAYS_OFF,
+        ONLY_NODE_RESTARTED
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noExecRunsWithoutItsWatch(Cut cut) {
+        form(cut == Cut.ONLY_NODE_RESTARTED ? 1 : 3);
+        Link link = new Link(first, "ioredis");
+        assertThat(link.ask("WATCH balance")).isEqualTo("+OK");
+        cluster.put("balance", "150");
+
+        Link next = new Link(make(cut, link), "ioredis");
+
+        assertThat(next.ask("SET plain 1")).isEqualTo("+OK");
+        assertThat(next.ask("MULTI", "SET balance 90", "EXEC")).startsWith("-UNKNOWN");
+        assertThat(cluster.get("balance")).isEqualTo("150");
+        assertThat(next.ask("WATCH balance", "MULTI", "SET balance 140", "EXEC"))
+                .isEqualTo("*1");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noHalfOfAMultiIsApplied(Cut cut) {
+        form(cut == Cut.ONLY_NODE_RESTARTED ? 1 : 6);
+        Link link = new Link(first, "Lettuce(spring-data-redis_v4)");
+        assertThat(link.ask("MULTI", "DECRBY ann 60")).isEqualTo("+QUEUED");
+
+        Link next = new Link(make(cut, link), "Lettuce(spring-data-redis_v4)");
+
+        assertThat(next.ask("INCRBY balance 30")).startsWith("-UNAVAILABLE");
+        assertThat(next.ask("INCRBY balance 30")).startsWith("-UNAVAILABLE");
+        assertThat(next.ask("EXEC")).startsWith("-UNKNOWN");
+        assertThat(next.ask("INCR balance")).isEqualTo(":101");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLOSED", "BROKEN_AT_THE_CLIENT_ONLY", "KILLED"})
+    void anExecWhoseNilWasLostDoesNotRunWhenItIsSentAgain(Cut cut) {
+        form(3);
+        Link link = new Link(first, "ioredis");
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+        assertThat(link.ask("MULTI", "SET balance 90", "EXEC")).isEqualTo("*-1");
+
+        Link next = new Link(make(cut, link), "ioredis");
+
+        assertThat(next.ask("MULTI", "SET balance 90", "EXEC")).startsWith("-UNKNOWN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"EXEC", "DISCARD"})
+    void norDoesTheTailOfAMultiWhoseLastRepliesWereLost(String end) {
+        form(3);
+        Link link = new Link(first, "Lettuce");
+        link.ask("MULTI", "DECRBY ann 60", "INCRBY balance 60", end);
+        make(Cut.CLOSED, link);
+
+        assertThat(new Link(other, "Lettuce").ask("INCRBY balance 60")).startsWith("-UNAVAILABLE");
+        assertThat(new Link(other, "Lettuce").ask("SET plain 1")).isEqualTo("+OK");
+    }
+
+    @Test
+    void aSecondWatchDoesNotStandForTheFirst() {
+        form(3);
+        Link link = new Link(first, "node-redis");
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+
+        Link next = new Link(make(Cut.CLOSED, link), "node-redis");
+
+        assertThat(next.ask("WATCH limit", "MULTI", "SET balance 90", "EXEC")).isEqualTo("*-1");
+    }
+
+    @Test
+    void anInnocentConnectionIsRefusedForFiveSecondsAndOnlyWithinAMinuteOfTheCut() {
+        form(3);
+        new Link(first, "Lettuce").ask("MULTI");
+        Link older = new Link(other, "Lettuce");
+        older.ask("WATCH balance", "UNWATCH");
+        first.kill();
+        cluster.runFor(Duration.ofSeconds(5));
+        Link innocent = new Link(other, "Lettuce");
+
+        assertThat(innocent.ask("SET plain 1")).startsWith("-UNAVAILABLE");
+        assertThat(innocent.ask("EXISTS balance")).isEqualTo(":1");
+        for (Link spared : List.of(older, new Link(other, "ioredis"), new Link(other, "jedis"))) {
+            assertThat(spared.ask("SET plain 1")).isEqualTo("+OK");
+        }
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(innocent.ask("SET plain 1")).isEqualTo("+OK");
+        cluster.runFor(Duration.ofSeconds(51));
+        assertThat(new Link(other, "Lettuce").ask("SET plain 1")).isEqualTo("+OK");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void nobodyIsRefusedIfNoTransactionWasUnderWay(Cut cut) {
+        form(cut == Cut.ONLY_NODE_RESTARTED ? 1 : 3);
+        Link link = new Link(first, "Lettuce");
+        link.ask("WATCH balance", "MULTI", "INCR balance", "EXEC");
+        cluster.runFor(Duration.ofSeconds(7));
+        new Link(first, "jedis").ask("WATCH balance", "MULTI");
+        new Link(first, "ioredis").ask("MULTI", "INCR balance", "EXEC");
+        TestNode node = make(cut, link);
+
+        for (String library : List.of("Lettuce", "ioredis", "jedis")) {
+            Link next = new Link(node, library);
+            assertThat(next.ask("INCR balance")).startsWith(":");
+            assertThat(next.ask("MULTI", "INCR balance", "EXEC")).isEqualTo("*1");
+        }
+    }
+
+    @Test
+    void norBesideTransactionsThatGoOnOrWhoseKeysAreUnchanged() {
+        form(3);
+        Link slow = new Link(first, "Lettuce");
+        slow.ask("MULTI");
+        new Link(first, "Lettuce").ask("WATCH limit");
+        Link next = new Link(other, "Lettuce");
+        cluster.runFor(Duration.ofMillis(500));
+        slow.ask("INCR balance");
+
+        assertThat(next.ask("SET plain 1")).isEqualTo("+OK");
+        assertThat(next.ask("MULTI", "SET plain 2", "EXEC")).isEqualTo("*1");
+    }
+
+    @Test
+    void aNodeThatIsCutOffBeginsNoTransactionThatOthersWouldNotKnowOf() {
+        form(3);
+        Link link = new Link(first, "Lettuce");
+        make(Cut.CUT_OFF, link);
+
+        assertThat(link.ask("MULTI")).startsWith("-UNAVAILABLE");
+        assertThat(link.ask("INCR balance", "EXEC")).startsWith("-EXECABORT");
+    }
+
+    @Test
+    void aTransactionSoonAfterAnotherWaitsForNoKeeper() {
+        form(3);
+        Link link = new Link(first, "Lettuce");
+        link.ask("MULTI", "DISCARD");
+        cluster.nodes.forEach(node -> node.stall("control", Duration.ofSeconds(5)));
+        long startNanos = cluster.simulator.nowNanos();
+
+        link.ask("MULTI");
+        link.ask("DISCARD");
+
+        assertThat(Duration.ofNanos(cluster.simulator.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(200));
+    }
+
+    private void form(int nodes) {
+        cluster = nodes == 1 ? loneNode() : TestCluster.of(nodes);
+        program = cluster.simulator.newMachine("program").start();
+        first = cluster.nodes.getLast();
+        other = cluster.nodes.getFirst();
+        cluster.nodes.forEach(CutTransactionTest::startGateway);
+        cluster.put("balance", "100");
+    }
+
+    private static TestCluster loneNode() {
+        TestCluster cluster = new TestCluster();
+        TestNode node = cluster.add("");
+        node.join = List.of(node.address);
+        node.singleNode = true;
+        node.start();
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        cluster.awaitServing();
+        return cluster;
+    }
+
+    /** Returns the node to which the library goes. */
+    private TestNode make(Cut cut, Link link) {
+        switch (cut) {
+            case CLOSED, CLOSED_AND_SAME_NODE -> {
+                link.loop.execute(link.connection::close);
+                cluster.runFor(Duration.ofMillis(10));
+                return cut == Cut.CLOSED ? other : first;
+            }
+            case BROKEN_AT_THE_CLIENT_ONLY -> {}
+            case KILLED -> first.kill();
+            case FROZEN -> first.freeze(Duration.ofSeconds(30));
+            case CUT_OFF ->
+                cluster.nodes.stream().filter(node -> node != first).forEach(node -> {
+                    cluster.simulator.network().block(node.machine, first.machine);
+                    cluster.simulator.network().block(first.machine, node.machine);
+                });
+            case RESTARTED, RESTARTED_MUCH_LATER, ONLY_NODE_RESTARTED -> {
+                first.kill();
+                cluster.runFor(Duration.ofSeconds(cut == Cut.RESTARTED_MUCH_LATER ? 100 : 1));
+                restart(Stream.of(first));
+                return first;
+            }
+            case ALL_KILLED_AND_IT_STAYS_OFF -> {
+                cluster.nodes.forEach(TestNode::kill);
+                restart(cluster.nodes.stream().filter(node -> node != first));
+            }
+        }
+        return other;
+    }
+
+    private static void restart(Stream<TestNode> nodes) {
+        nodes.forEach(node -> {
+            node.start();
+            startGateway(node);
+        });
+    }
+
+    private static void startGateway(TestNode node) {
+        SimGateway.start(node.process, addressOf(node), ClientOptions.of(node.address), node.node, node.node);
+    }
+
+    private static String addressOf(TestNode node) {
+        return node.machine.name() + ":7401";
+    }
+
+    private final class Link implements Network.Receiver {
+        final Loop loop = program.newLoop("link");
+        final Connection connection;
+        private final StringBuilder replies = new StringBuilder();
+
+        Link(TestNode node, String library) {
+            connection = program.network().connect(addressOf(node), loop, this);
+            ask("CLIENT SETINFO LIB-NAME " + library);
+        }
+
+        /** Sends the commands in one piece, and gives the first line of the last one's reply. */
+        String ask(String... commands) {
+            replies.setLength(0);
+            loop.execute(() -> connection.send((String.join("\r\n", commands) + "\r\n").getBytes(UTF_8)));
+            cluster.simulator.await(
+                    "the replies",
+                    Duration.ofMinutes(1),
+                    () -> replies.toString().lines().count() >= commands.length);
+            return replies.toString().lines().toList().get(commands.length - 1);
+        }
+
+        @Override
+        public void onFrame(byte[] frame) {
+            replies.append(new String(frame, UTF_8));
+        }
+
+        @Override
+        public void onClosed(String reason) {}
+    }
+}
