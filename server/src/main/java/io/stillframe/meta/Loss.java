@@ -2,8 +2,6 @@ package io.stillframe.meta;
 
 import io.stillframe.protocol.Call;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the remaining nodes, all of which have answered, know of those that are lost.
@@ -14,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param banned whether every remaining node keeps all of those out
  * @param silentNanos for how long none of them has heard a lost node
  * @param mayKeepTime whether the lost nodes may be half of a timeline or more, and so never find themselves cut off
- * @param settingsVersion the lowest among them; null from version 0.7.0
- * @param outdated those of them that run a release before 0.7.1
+ * @param settingsVersion the lowest among them
  */
 public record Loss(
         ClusterView view,
@@ -25,12 +22,7 @@ public record Loss(
         boolean banned,
         long silentNanos,
         boolean mayKeepTime,
-        @Nullable Long settingsVersion,
-        List<Integer> outdated) {
-
-    public Loss {
-        outdated = Objects.requireNonNullElse(outdated, List.of());
-    }
+        long settingsVersion) {
 
     /** Asks any node. It needs no metadata leader. With {@code ban}, every remaining node first bans the lost for good. */
     public record SurveyLoss(List<Integer> named, boolean ban) implements Call<Loss> {}

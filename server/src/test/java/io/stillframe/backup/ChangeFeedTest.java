@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.client.AsyncClient;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ErrorCode;
@@ -186,14 +184,6 @@ class ChangeFeedTest extends ClusterFixture {
     @Test
     void resolvedNeverLiesInTheMiddleOfARestore() {
         assertResolvedSkipsARestore();
-    }
-
-    @Test
-    void norDoesItBeforeAnUpgrade() {
-        cluster.nodes.getLast().release = Release.V0_7_0;
-        cluster = cluster.replace(new Admin.Init());
-
-        KnownIssue.expectedToFail("resolved beside a restore", this::assertResolvedSkipsARestore);
     }
 
     private void assertResolvedSkipsARestore() {

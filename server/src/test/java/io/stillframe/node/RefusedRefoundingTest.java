@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.access.User;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.UserCalls.ListUsers;
 import io.stillframe.meta.UserCalls.SetUser;
@@ -13,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A repair that could not suspend the users, or not go on once it has, is refused before it shuts any node out. */
+/** A repair that could not go on once it has suspended the users is refused before it shuts any node out. */
 class RefusedRefoundingTest {
     private static final List<Integer> LOST = List.of(1, 2);
     private static final RepairRanges REPAIR = new RepairRanges(LOST, null, null, false, false, true, false);
@@ -21,24 +20,8 @@ class RefusedRefoundingTest {
     private final TestCluster cluster = new TestCluster();
 
     @Test
-    void aSurvivorThatWouldSuspendNobodyMustBeUpgradedFirst() {
-        TestNode survivor = loseTwoOfThree(Release.V0_7_0);
-
-        assertThatThrownBy(() -> cluster.call(REPAIR)).hasMessageContaining("nodes [3] run version 0.7.0");
-
-        survivor.kill();
-        survivor.release = Release.CURRENT;
-        survivor.start();
-        cluster.runFor(Duration.ofSeconds(10));
-        cluster.eventually("the repair's end", () -> cluster.call(REPAIR).waitingFor() == null);
-        assertThat(cluster.call(new ListUsers()).users().values())
-                .singleElement()
-                .matches(User::isShutOut);
-    }
-
-    @Test
     void aNamedAdminIsRefusedWhileTheLostNodesCanStillReturn() {
-        loseTwoOfThree(Release.CURRENT);
+        loseTwoOfThree();
 
         assertThatThrownBy(() -> cluster.call(REPAIR.withNamedUser(true)))
                 .hasMessageContaining("admin role's certificate");
@@ -48,10 +31,8 @@ class RefusedRefoundingTest {
         assertThat(cluster.call(new ListUsers()).users().values()).hasSize(1).noneMatch(User::isShutOut);
     }
 
-    private TestNode loseTwoOfThree(int releaseOfSurvivor) {
-        for (int release : List.of(Release.CURRENT, Release.CURRENT, releaseOfSurvivor)) {
-            cluster.add("").release = release;
-        }
+    private void loseTwoOfThree() {
+        List.of("", "", "").forEach(cluster::add);
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());
@@ -60,6 +41,5 @@ class RefusedRefoundingTest {
         cluster.call(new SetUser("ann", List.of(), List.of(), true));
         LOST.forEach(id -> cluster.withId(id).kill());
         cluster.runFor(Duration.ofSeconds(10));
-        return cluster.withId(3);
     }
 }

@@ -3,7 +3,6 @@ package io.stillframe.backup.feed;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.feed.ChangeReader.ReadStretches;
 import io.stillframe.environment.Knob;
-import io.stillframe.environment.Release;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
 import io.stillframe.meta.Cluster;
@@ -82,15 +81,6 @@ public final class ChangeFeed {
     }
 
     private FeedCursor startOf(ReadChanges call) {
-        if (!cluster.hasReached(Release.V0_7_0)) {
-            throw cluster.hasNews()
-                    ? new StillframeException(
-                            ErrorCode.ERR,
-                            "the change feed needs every node to run this release; finish the upgrade first")
-                    : new StillframeException(
-                            ErrorCode.UNAVAILABLE,
-                            "node " + cluster.nodeId() + " has yet to hear from the metadata leader");
-        }
         Span span = call.span();
         Validation.checkSpan(span);
         if (call.limit() < 1 || call.from() < 0) {
@@ -98,7 +88,7 @@ public final class ChangeFeed {
         }
         FeedCursor cursor = call.cursor() == null
                 ? new FeedCursor(span, call.from())
-                : FeedCursor.parse(call.cursor(), cluster.clusterId(), span, cluster.hasReached(Release.V0_7_1));
+                : FeedCursor.parse(call.cursor(), cluster.clusterId(), span);
         long oldest = clock.oldest().getAsLong();
         if (cursor.frontier.lowest() < oldest) {
             throw new StillframeException(ErrorCode.TOOOLD, """
@@ -195,7 +185,7 @@ public final class ChangeFeed {
         }
 
         private void beginPass(long now) {
-            if (cursor.to() - now > Limits.CLOCK_ALLOWANCE_NANOS && cluster.hasReached(Release.V0_7_1)) {
+            if (cursor.to() - now > Limits.CLOCK_ALLOWANCE_NANOS) {
                 throw new StillframeException(ErrorCode.TOOOLD, """
                         the feed is at %d, which is ahead of the cluster's time: `range repair` has given up the nodes \
                         that served it. Scan the keys and start a feed from the scan's time""".formatted(cursor.to()));
@@ -220,7 +210,7 @@ public final class ChangeFeed {
             if (failure != null && page.isEmpty()) {
                 result.completeExceptionally(failure);
             } else {
-                result.complete(page.finish(cluster.clusterId(), cluster.hasReached(Release.V0_7_1)));
+                result.complete(page.finish(cluster.clusterId()));
             }
         }
     }

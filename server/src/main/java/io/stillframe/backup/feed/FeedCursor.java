@@ -62,8 +62,8 @@ final class FeedCursor {
         resolved = frontier.lowest();
     }
 
-    /** One of the first format counts as having met no repair, once the cluster is {@code upgraded} and gives no more such. */
-    static FeedCursor parse(String text, String clusterId, Span span, boolean upgraded) {
+    /** One of the first format counts as having met no repair. */
+    static FeedCursor parse(String text, String clusterId, Span span) {
         ByteReader in = new ByteReader(checkedContents(text));
         long format = in.readVarint();
         if (format != FORMAT && format != FIRST_FORMAT) {
@@ -81,9 +81,8 @@ final class FeedCursor {
         boolean begun = position != null && in.readBoolean();
         long startedAt = format == FORMAT ? in.readLong() : 0;
         long resolved = format == FORMAT ? in.readLong() : to;
-        Frontier repairs = format == FORMAT
-                ? Frontier.read(new ByteReader(in.readBytes()), span)
-                : new Frontier(span, upgraded ? 1 : 0);
+        Frontier repairs =
+                format == FORMAT ? Frontier.read(new ByteReader(in.readBytes()), span) : new Frontier(span, 1);
         FeedCursor cursor = new FeedCursor(Frontier.read(in, span), repairs, to);
         if ((position != null && !span.contains(position)) || cursor.frontier.highest() > to) {
             throw damaged();
@@ -96,10 +95,9 @@ final class FeedCursor {
         return cursor;
     }
 
-    /** Unless {@code upgraded}, a node of version 0.7.0 can read it. */
-    String toText(String clusterId, boolean upgraded) {
+    String toText(String clusterId) {
         ByteWriter out = new ByteWriter(64)
-                .writeVarint(upgraded ? FORMAT : FIRST_FORMAT)
+                .writeVarint(FORMAT)
                 .writeVarint(checksum(clusterId.getBytes(UTF_8)))
                 .writeVarint(checksum(frontier.span()))
                 .writeLong(to)
@@ -108,18 +106,16 @@ final class FeedCursor {
         if (position != null) {
             out.writeBytes(position.bytes()).writeBoolean(begun);
         }
-        if (upgraded) {
-            ByteWriter ofRepairs = new ByteWriter(16);
-            repairs.write(ofRepairs);
-            out.writeLong(startedAt).writeLong(resolved()).writeBytes(ofRepairs.toBytes());
-        }
+        ByteWriter ofRepairs = new ByteWriter(16);
+        repairs.write(ofRepairs);
+        out.writeLong(startedAt).writeLong(resolved()).writeBytes(ofRepairs.toBytes());
         frontier.write(out);
         byte[] contents = out.toBytes();
         byte[] checked = new ByteWriter(contents.length + 16)
                 .writeBytes(contents)
                 .writeVarint(checksum(contents))
                 .toBytes();
-        String mark = upgraded && frontier.highest() > resolved() ? ReadChanges.UNRESOLVED_MARK : "";
+        String mark = frontier.highest() > resolved() ? ReadChanges.UNRESOLVED_MARK : "";
         return Base64.getUrlEncoder().withoutPadding().encodeToString(checked) + mark;
     }
 

@@ -79,13 +79,10 @@ final class PageDraft {
         cursor.reach = cursor.position() == null ? Math.max(reach, cursor.reach) : reach;
     }
 
-    ChangePage finish(String clusterId, boolean upgraded) {
+    ChangePage finish(String clusterId) {
         long resolved = cursor.resolved();
         return new ChangePage(
-                cursor.toText(clusterId, upgraded),
-                resolved,
-                versions,
-                cursor.position() == null && resolved < cursor.to());
+                cursor.toText(clusterId), resolved, versions, cursor.position() == null && resolved < cursor.to());
     }
 
     /** Returns whether the cursor is now past all of the keys. */

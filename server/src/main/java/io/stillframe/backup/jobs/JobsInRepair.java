@@ -41,13 +41,12 @@ public record JobsInRepair(Coordinator coordinator) {
 
     /**
      * Refuses unless it is clear whether the new ranges may serve. No backup runs behind the gate, so one of this cluster's
-     * own shows that it had opened. Once its restore is given up, the gate stays shut, which version 0.7.0 cannot build.
+     * own shows that it had opened. Once its restore is given up, the gate stays shut.
      */
-    public void requireKnownGate(long newestOwnBackup, boolean canStayShut) {
+    public void requireKnownGate(long newestOwnBackup) {
         Optional<Job> last = coordinator.all().stream()
                 .filter(job -> job.order().restoresAllKeys())
-                .max(Comparator.comparingLong(Job::id))
-                .filter(_ -> canStayShut);
+                .max(Comparator.comparingLong(Job::id));
         boolean givenUp = last.map(Job::outcome)
                 .filter(outcome -> outcome.state() == JobState.CANCELLED || outcome.state() == JobState.FAILED)
                 .isPresent();

@@ -9,7 +9,6 @@ import io.stillframe.backup.jobs.RefoundedJobs;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
 import io.stillframe.backup.work.Archives;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
@@ -104,11 +103,6 @@ public final class RepairDesk {
     }
 
     private CompletableFuture<RepairReport> advance(RepairRanges request) {
-        if (!cluster.hasReached(Release.V0_7_0)) {
-            return Futures.failed(
-                    ErrorCode.ERR,
-                    "`range repair` works once every node has run version 0.7.0. Upgrade the remaining nodes, and start empty ones at the addresses of the lost. If the metadata group is lost too, form a new cluster with `init --restore`");
-        }
         if (request.lost().isEmpty() || (request.from() != null && request.withoutBackup())) {
             return Futures.failed(
                     ErrorCode.ERR, "name the lost nodes, and give at most one of --from and --without-backup");
@@ -126,7 +120,7 @@ public final class RepairDesk {
             requireThatWaitingHelps(loss, diagnosis);
         }
         if (diagnosis.hasLostMetadata()) {
-            requireThatUsersCanBeSuspended(request, loss);
+            requireThatUsersCanBeSuspended(request);
         }
         if (needed || isHindered(loss, diagnosis)) {
             witnesses.requireAgreement("the clock of this command's machine", request.stoppedBy());
@@ -207,14 +201,7 @@ public final class RepairDesk {
         }
     }
 
-    /** Any remaining node may come to lead the new group, and one of 0.7.0 would wait for no operator's word. */
-    private static void requireThatUsersCanBeSuspended(RepairRanges request, Loss loss) {
-        if (!loss.outdated().isEmpty()) {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "the metadata group must be rebuilt, and nodes " + loss.outdated()
-                            + " run version 0.7.0, which could bring back withdrawn rights and orders. Restart them on this release first");
-        }
+    private static void requireThatUsersCanBeSuspended(RepairRanges request) {
         if (request.byNamedUser()) {
             throw new StillframeException(
                     ErrorCode.ERR,

@@ -8,7 +8,6 @@ import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.RevivedRestores;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Loss;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.protocol.Call;
@@ -70,8 +69,7 @@ final class RepairLeader {
             if (!term.clockIsSet().getAsBoolean()) {
                 return completedFuture(report(request, RepairDesk.CLUSTER_TIME));
             }
-            if (loss.settingsVersion() != null
-                    && loss.settingsVersion() < term.leader().settings().version()) {
+            if (loss.settingsVersion() < term.leader().settings().version()) {
                 return completedFuture(report(request, "every node to have the users and settings"));
             }
             rebuilds.giveUpOn(loss.lost());
@@ -123,9 +121,6 @@ final class RepairLeader {
     }
 
     private CompletableFuture<Boolean> areSound(List<ReplicaSeen> survivors) {
-        if (!term.cluster().hasReached(Release.V0_7_1)) {
-            return completedFuture(true);
-        }
         Map<Integer, List<Long>> byNode = survivors.stream()
                 .collect(Collectors.groupingBy(
                         ReplicaSeen::node,
@@ -142,7 +137,7 @@ final class RepairLeader {
     }
 
     private void requireKnownGate(Supply supply) {
-        schedules.jobs().requireKnownGate(supply.through(), term.cluster().hasReached(Release.V0_7_1));
+        schedules.jobs().requireKnownGate(supply.through());
     }
 
     private void noteOwnBackups(Supply supply) {
@@ -251,7 +246,7 @@ final class RepairLeader {
     /** Keys that are served are given up only for a collection that the operator has named. */
     private CompletableFuture<RepairReport> concludeUnlessDamaged(
             RepairRanges request, Loss loss, Diagnosis diagnosis) {
-        if (request.from() == null || !term.cluster().hasReached(Release.V0_7_1)) {
+        if (request.from() == null) {
             return conclude(request, diagnosis);
         }
         return LoneDamage.find(term.cluster(), loss.survivors())

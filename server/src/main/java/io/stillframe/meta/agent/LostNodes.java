@@ -3,7 +3,6 @@ package io.stillframe.meta.agent;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Loss;
@@ -42,7 +41,7 @@ public final class LostNodes {
     /** Asks for the members that the caller may not know, and for what is known of the lost. */
     public record AskOfLost(List<Member> lost, boolean ban, long membersVersion, int highestId)
             implements Call<Testimony> {
-        /** Asks only whether a member has been removed, and for all members. Release 0.7.0 answers it too. */
+        /** Asks only whether a member has been removed, and for all members.  */
         public static AskOfLost inquiry(Member member) {
             return new AskOfLost(List.of(member), false, 0, 0);
         }
@@ -53,7 +52,7 @@ public final class LostNodes {
         }
     }
 
-    /** Version 0.7.0 gives no release, which reads as 0. */
+    /** @param release a coordinator of 0.7.1 takes a node that gives none for an older one */
     public record Testimony(
             int from,
             List<Member> news,
@@ -80,11 +79,7 @@ public final class LostNodes {
         cluster.handle(Loss.SurveyLoss.class, Role.NODE, this::survey);
     }
 
-    /** A node of 0.6.0 could not confirm a ban, so none is enforced beside one. */
     private Bans.Verdict judge(int caller) {
-        if (!roster.hasReached(Release.V0_7_0)) {
-            return Bans.Verdict.ADMITTED;
-        }
         if (roster.isRemoved(caller)) {
             return Bans.Verdict.CALLER_REMOVED;
         }
@@ -209,10 +204,6 @@ public final class LostNodes {
                 answers.stream()
                         .mapToLong(answer -> answer.settings().version())
                         .min()
-                        .orElseThrow(),
-                answers.stream()
-                        .filter(answer -> answer.release() < Release.V0_7_1)
-                        .map(Testimony::from)
-                        .toList());
+                        .orElseThrow());
     }
 }

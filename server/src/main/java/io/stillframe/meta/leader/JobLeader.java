@@ -1,6 +1,5 @@
 package io.stillframe.meta.leader;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
@@ -80,9 +79,7 @@ final class JobLeader implements MetaLeader {
         repeat(HISTORY_PERIOD, () -> {
             long now = clock.getAsLong();
             advanceHistory(now);
-            if (control.isFirst || cluster.hasReached(Release.V0_7_1)) {
-                History.dateFounding(rows, now - (cluster.loop().nanoTime() - startNanos), control.isFirst);
-            }
+            History.dateFounding(rows, now - (cluster.loop().nanoTime() - startNanos), control.isFirst);
         });
         cluster.startServices(this);
     }

@@ -1,6 +1,5 @@
 package io.stillframe.meta.leader;
 
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
@@ -56,7 +55,7 @@ public final class LeaderCalls {
         this.founding = founding;
         this.ranges = ranges;
         this.directory = leader.catalog.directory();
-        this.users = new UserCommands(cluster, leader, this::nudgeAll);
+        this.users = new UserCommands(leader, this::nudgeAll);
         this.claims = new AddressClaims(leader.members, caller);
     }
 
@@ -250,10 +249,6 @@ public final class LeaderCalls {
     }
 
     private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
-        if (call.name().equals(Setting.MAX_JUMP.name()) && !cluster.hasReached(Release.V0_7_1)) {
-            return Futures.failed(
-                    ErrorCode.ERR, call.name() + " needs every node to run this release; finish the upgrade first");
-        }
         return leader.set(call.name(), call.value())
                 .thenCompose(_ -> nudgeAll())
                 .thenApply(_ -> Setting.named(call.name()).describe(call.value()));

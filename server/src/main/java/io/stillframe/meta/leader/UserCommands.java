@@ -3,7 +3,6 @@ package io.stillframe.meta.leader;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.access.User;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.meta.Settings;
@@ -32,13 +31,11 @@ final class UserCommands {
     /** A node learns of a change from one report, and shows that it has in the next. */
     private static final int REPORTS_MAX = 4;
 
-    private final Cluster cluster;
     private final Leader leader;
     private final Supplier<CompletableFuture<Void>> askForReports;
     private final Map<Integer, Long> savedVersions = new HashMap<>();
 
-    UserCommands(Cluster cluster, Leader leader, Supplier<CompletableFuture<Void>> askForReports) {
-        this.cluster = cluster;
+    UserCommands(Leader leader, Supplier<CompletableFuture<Void>> askForReports) {
         this.leader = leader;
         this.askForReports = askForReports;
     }
@@ -67,9 +64,6 @@ final class UserCommands {
 
     private CompletableFuture<UserChanged> set(SetUser call) {
         String name = new NamedUser(call.name()).name();
-        if (!cluster.hasReached(Release.V0_7_0)) {
-            throw refusal("named users need every node to run this release; finish the upgrade first");
-        }
         if (User.REVOKED.equals(leader.settings().users().get(name))) {
             throw refusal("user " + name + " is revoked, and its old certificates would work again; use another name");
         }
