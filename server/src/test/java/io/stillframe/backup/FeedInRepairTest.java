@@ -11,10 +11,12 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.ByteReader;
+import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
@@ -22,10 +24,12 @@ import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -86,9 +90,8 @@ class FeedInRepairTest {
     }
 
     @Test
-    void soIsOneWhoseCursorIsFromTheReleaseBefore() {
-        formOnTheReleaseBefore();
-        ChangePage given = loseNodesAheadOfTheSurvivor();
+    void soIsOneWhoseCursorIsFromVersion070() {
+        ChangePage given = inFirstFormat(pageBeyondARepair());
         pass(90);
 
         assertRefused(() -> pageAfter(given));
@@ -96,31 +99,46 @@ class FeedInRepairTest {
 
     @Test
     void aCursorOverKeysThatWereNeverRepairedOutlastsAnUpgrade() {
-        formOnTheReleaseBefore();
-        ChangePage given = firstPage(now(), 1);
-        for (TestNode node : cluster.nodes) {
-            node.cutPower();
-            node.release = Release.CURRENT;
-            node.start();
-            pass(10);
-        }
+        form(3);
+        ChangePage given = inFirstFormat(firstPage(now(), 1));
         cluster.write(List.of(key(1)), 10);
 
         assertThat(changesFrom(given)).extracting(Version::key).containsExactly(key(1));
     }
 
-    private void formOnTheReleaseBefore() {
-        form(3);
-        cluster.nodes.forEach(node -> node.release = Release.V0_7_0);
-        cluster = cluster.replace(new Admin.Init());
+    /** The page as 0.7.0 gave it, whose cursors told nothing of repairs. */
+    private static ChangePage inFirstFormat(ChangePage page) {
+        String text = page.cursor().replace(ReadChanges.UNRESOLVED_MARK, "");
+        ByteReader in = new ByteReader(new ByteReader(Base64.getUrlDecoder().decode(text)).readBytes());
+        in.readVarint();
+        ByteWriter out =
+                new ByteWriter(64).writeVarint(1).writeVarint(in.readVarint()).writeVarint(in.readVarint());
+        out.writeLong(in.readLong()).writeVarint(in.readVarint());
+        boolean hasPosition = in.readBoolean();
+        out.writeBoolean(hasPosition);
+        if (hasPosition) {
+            out.writeBytes(in.readBytes()).writeBoolean(in.readBoolean());
+        }
+        in.skip(2 * Long.BYTES);
+        in.readBytes();
+        while (in.hasMore()) {
+            out.writeByte(in.readByte());
+        }
+        CRC32C checksum = new CRC32C();
+        checksum.update(out.toBytes());
+        byte[] checked = new ByteWriter(64)
+                .writeBytes(out.toBytes())
+                .writeVarint(checksum.getValue())
+                .toBytes();
+        return new ChangePage(
+                Base64.getUrlEncoder().withoutPadding().encodeToString(checked),
+                page.resolved(),
+                page.versions(),
+                false);
     }
 
     private ChangePage pageBeyondARepair() {
         form(3);
-        return loseNodesAheadOfTheSurvivor();
-    }
-
-    private ChangePage loseNodesAheadOfTheSurvivor() {
         pass(3);
         SimMachine survivor = node(3).process().machine();
         node(3).cutPower();
@@ -132,7 +150,6 @@ class FeedInRepairTest {
         assertThat(given.versions()).hasSize(1);
         node(1).cutPower();
         node(2).cutPower();
-        node(3).release = Release.CURRENT;
         node(3).start();
 
         assertThat(repair(null, 1, 2).openedAt()).isLessThan(start);

@@ -52,7 +52,7 @@ public final class LostNodes {
         }
     }
 
-    /** @param release a coordinator of 0.7.1 takes a node that gives none for an older one */
+    /** Release 0.7.1 takes a node that gives no {@code release} for an older one. */
     public record Testimony(
             int from,
             List<Member> news,

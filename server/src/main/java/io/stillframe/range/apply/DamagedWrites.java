@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 
 /** Fails a committed write that reads a damaged key, where the range has no other replica to apply it. */
 public final class DamagedWrites {
@@ -24,17 +23,13 @@ public final class DamagedWrites {
     private final Store store;
     private final StoreWriter writer;
     private final Flusher flusher;
-    private final BooleanSupplier mayNoteKeys;
     private final Executor reader;
 
-    /** @param mayNoteKeys whether every node can read a state with {@link UnreadableKeys} */
-    public DamagedWrites(
-            LocalNode node, Store store, StoreWriter writer, Flusher flusher, BooleanSupplier mayNoteKeys) {
+    public DamagedWrites(LocalNode node, Store store, StoreWriter writer, Flusher flusher) {
         this.node = node;
         this.store = store;
         this.writer = writer;
         this.flusher = flusher;
-        this.mayNoteKeys = mayNoteKeys;
         this.reader = node.environment().newWorkers("read", 1);
     }
 
@@ -60,17 +55,13 @@ public final class DamagedWrites {
             BiConsumer<ApplyTask, Applied> onceFlushed) {
         RangeState state = replica.state();
         String reason = found.getMessage() + " No other node has this range.";
-        boolean notesKeys = mayNoteKeys.getAsBoolean();
         replica.onDispatched(entry.index());
-        node.offLoop(
-                reader,
-                () -> notesKeys ? UnreadableKeys.find(state, entry, awaited, store, reason) : UnreadableKeys.NONE,
-                unreadable -> {
-                    if (!replica.isGone() && !replica.loop.scheduler().isStopped()) {
-                        LargeWrite failing = LargeWrite.failing(entry, reason, unreadable);
-                        applyAndFlush(new ApplyTask(state, List.of(entry), null, failing, Map.of()), onceFlushed);
-                    }
-                });
+        node.offLoop(reader, () -> UnreadableKeys.find(state, entry, awaited, store, reason), unreadable -> {
+            if (!replica.isGone() && !replica.loop.scheduler().isStopped()) {
+                LargeWrite failing = LargeWrite.failing(entry, reason, unreadable);
+                applyAndFlush(new ApplyTask(state, List.of(entry), null, failing, Map.of()), onceFlushed);
+            }
+        });
     }
 
     private void applyAndFlush(ApplyTask task, BiConsumer<ApplyTask, Applied> then) {

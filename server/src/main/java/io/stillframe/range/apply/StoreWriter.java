@@ -2,7 +2,6 @@ package io.stillframe.range.apply;
 
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.RangeLoop;
-import io.stillframe.range.state.Anchors;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.ApplyTask;
 import io.stillframe.range.state.RangeShape;
@@ -56,11 +55,6 @@ public final class StoreWriter {
             }
             (reshaped ? node.loop() : loop.strand()).execute(() -> then.accept(results));
         });
-    }
-
-    /** Any thread. */
-    public Anchors newAnchors() {
-        return stored.newAnchors();
     }
 
     /** No range with a higher id has a tombstone in the store. */

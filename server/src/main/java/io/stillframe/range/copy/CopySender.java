@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,7 +88,6 @@ public final class CopySender {
     private final Executor background;
     private final LeaseShedder leaseShedder;
     private final Comparisons comparisons;
-    private final BooleanSupplier allTakeFencesInParts;
     private final MemoryBudget budget;
     private final Deque<Wish> queue = new ArrayDeque<>();
     private final Map<Long, Copy> open = new LinkedHashMap<>();
@@ -104,8 +102,7 @@ public final class CopySender {
             DamageWatch damage,
             Executor background,
             LeaseShedder leaseShedder,
-            Comparisons comparisons,
-            BooleanSupplier allTakeFencesInParts) {
+            Comparisons comparisons) {
         this.node = services.node();
         this.replicas = replicas;
         this.store = store;
@@ -119,7 +116,6 @@ public final class CopySender {
         this.background = background;
         this.leaseShedder = leaseShedder;
         this.comparisons = comparisons;
-        this.allTakeFencesInParts = allTakeFencesInParts;
         MemoryBudget all = node.environment().memory().budget(NodeMemory.Share.COPIES);
         this.budget = all.branch("sent", all.limitBytes() * 2 / 3);
         this.pace = new CopyPace(node.loop(), LEAST_BYTES_PER_SECOND);
@@ -245,8 +241,7 @@ public final class CopySender {
         void start() {
             open.put(id, this);
             RangeState state = wish.replica().state();
-            boolean fencesInParts = allTakeFencesInParts.getAsBoolean();
-            writer.call(_ -> CopySource.ofPresent(id, state, store, writer.newAnchors(), fencesInParts), opened -> {
+            writer.call(_ -> CopySource.ofPresent(id, state, store), opened -> {
                 source = opened;
                 if (scheduler.isStopped()) {
                     opened.close();
@@ -312,8 +307,7 @@ public final class CopySender {
         /** Runs off the loop. */
         private Optional<CopySource> open(Baseline baseline) {
             try {
-                return damage.read(() -> Optional.ofNullable(CopySource.ofBaseline(
-                        id, wish.replica().id, baseline, writer.newAnchors(), allTakeFencesInParts.getAsBoolean())));
+                return damage.read(() -> Optional.ofNullable(CopySource.ofBaseline(id, wish.replica().id, baseline)));
             } catch (DamagedStoreException _) {
                 return Optional.empty();
             }
@@ -327,7 +321,7 @@ public final class CopySender {
         }
 
         private void offer() {
-            if (!suitsTarget(requireNonNull(source).range) || !source.suitsEveryNode) {
+            if (!suitsTarget(requireNonNull(source).range)) {
                 endUnsent(0);
                 return;
             }

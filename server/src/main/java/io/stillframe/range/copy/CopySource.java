@@ -9,7 +9,6 @@ import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
 import io.stillframe.range.peer.PeerMessage.CopyReceipts;
 import io.stillframe.range.peer.PeerMessage.CopyStep;
-import io.stillframe.range.state.Anchors;
 import io.stillframe.range.state.MetaRows;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
@@ -39,9 +38,6 @@ final class CopySource implements AutoCloseable {
     final long index;
     final CopyOffer offer;
 
-    /** If not, the copy waits until the range's transactions, or the upgrade, have ended. */
-    final boolean suitsEveryNode;
-
     private final Store.Snapshot snapshot;
     private final Runnable release;
     private final Deque<byte[]> receipts = new ArrayDeque<>();
@@ -51,35 +47,26 @@ final class CopySource implements AutoCloseable {
     private boolean closed;
 
     /** Runs on the writer, between batches, so that the state and the snapshot agree. */
-    static CopySource ofPresent(long copyId, RangeState state, Store store, Anchors anchors, boolean fencesInParts) {
+    static CopySource ofPresent(long copyId, RangeState state, Store store) {
         Store.Snapshot snapshot = store.snapshot();
-        return new CopySource(copyId, state, snapshot, snapshot::close, anchors, fencesInParts);
+        return new CopySource(copyId, state, snapshot, snapshot::close);
     }
 
     /** Runs off the loop. Null if the snapshot lacks that state; otherwise closing the source releases the baseline's pin. */
-    static @Nullable CopySource ofBaseline(
-            long copyId, long rangeId, Baseline baseline, Anchors anchors, boolean fencesInParts) {
+    static @Nullable CopySource ofBaseline(long copyId, long rangeId, Baseline baseline) {
         RangeState state = RangeStore.stateIn(baseline.pin().snapshot, rangeId);
         return state != null && state.applied().index() == baseline.index()
-                ? new CopySource(
-                        copyId, state, baseline.pin().snapshot, baseline.pin()::release, anchors, fencesInParts)
+                ? new CopySource(copyId, state, baseline.pin().snapshot, baseline.pin()::release)
                 : null;
     }
 
-    private CopySource(
-            long copyId,
-            RangeState state,
-            Store.Snapshot snapshot,
-            Runnable release,
-            Anchors anchors,
-            boolean fencesInParts) {
+    private CopySource(long copyId, RangeState state, Store.Snapshot snapshot, Runnable release) {
         this.range = state.shape().descriptor();
         this.index = state.applied().index();
         this.snapshot = snapshot;
         this.release = release;
-        this.offer = new CopyOffer(range.id(), copyId, state.encodeOffer(fencesInParts), snapshot.gcThreshold());
-        byte[] all = state.encodeReceipts(anchors, fencesInParts);
-        this.suitsEveryNode = anchors.suitEveryNode();
+        this.offer = new CopyOffer(range.id(), copyId, state.encodeOffer(true), snapshot.gcThreshold());
+        byte[] all = state.encodeReceipts(true);
         for (int at = 0; at < all.length; at += PART.scannedBytes()) {
             receipts.add(Arrays.copyOfRange(all, at, Math.min(all.length, at + PART.scannedBytes())));
         }

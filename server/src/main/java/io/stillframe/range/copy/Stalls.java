@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -39,25 +38,21 @@ public final class Stalls {
     private final ReplicaTable replicas;
     private final LogRoom room;
     private final Function<Span, CompletableFuture<Void>> readThrough;
-    private final BooleanSupplier mayAsk;
     private final Set<Replica> inTheWay = new HashSet<>();
     private final Map<Long, Reading> readings = new HashMap<>();
     private boolean reading;
     private long askedNanos;
 
-    /** @param mayAsk whether every node knows a {@link CopyRequest} */
     public Stalls(
             ReplicaServices services,
             ReplicaTable replicas,
             LogRoom room,
-            Function<Span, CompletableFuture<Void>> readThrough,
-            BooleanSupplier mayAsk) {
+            Function<Span, CompletableFuture<Void>> readThrough) {
         this.node = services.node();
         this.messenger = services.messenger();
         this.replicas = replicas;
         this.room = room;
         this.readThrough = readThrough;
-        this.mayAsk = mayAsk;
         askedNanos = node.loop().nanoTime();
     }
 
@@ -95,7 +90,7 @@ public final class Stalls {
 
     private void ask(Replica replica) {
         int leader = replica.raft.leader();
-        if (leader != RangeDescriptor.NO_NODE && leader != node.id() && mayAsk.getAsBoolean()) {
+        if (leader != RangeDescriptor.NO_NODE && leader != node.id()) {
             messenger.send(leader, new CopyRequest(replica.id, replica.shape().span()));
         }
     }

@@ -142,8 +142,7 @@ final class LoopParts implements Replica.Events {
         ColdKeys coldKeys = new ColdKeys(node, shared.store);
         applyMeter = new ApplyMeter(clock::now);
         LargeWrites largeWrites = new LargeWrites(environment);
-        DamagedWrites damagedWrites =
-                new DamagedWrites(node, shared.store, writer, flusher, () -> config.hasReached(Release.V0_7_1));
+        DamagedWrites damagedWrites = new DamagedWrites(node, shared.store, writer, flusher);
         appliers = loops.map(own -> new Applier(
                 node,
                 replicas,
@@ -177,12 +176,10 @@ final class LoopParts implements Replica.Events {
                 shared.damage,
                 shared.background,
                 leaseShedder,
-                comparisons,
-                () -> config.hasReached(Release.V0_7_1));
+                comparisons);
         Workshop shop = new Workshop(
                 node, replicas, remnants, shared.store, writer, tails, shared.damage, flusher, lifecycle, clock);
-        Stalls stalls =
-                new Stalls(services, replicas, shared.room, shop::readThrough, () -> config.hasReached(Release.V0_7_1));
+        Stalls stalls = new Stalls(services, replicas, shared.room, shop::readThrough);
         Starvation starvation = new Starvation(loop);
         copyReceiver = new CopyReceiver(
                 services,
@@ -239,8 +236,7 @@ final class LoopParts implements Replica.Events {
                 new EarlyReads(node, replicas, shared.store),
                 shared.room,
                 confirmations);
-        requests = new Transactions(
-                services, replicas, ofOneRange, shared.store, writer, config.courier(), config::hasReached);
+        requests = new Transactions(services, replicas, ofOneRange, shared.store, writer, config.courier());
         leases = new HeldLeases(replicas, clock, confirmations);
         repairs = new LocalRepairs(shop);
         timelines = new LocalTimelines(node, replicas, clock, shared.services.timelines(), shared.timeExchange);

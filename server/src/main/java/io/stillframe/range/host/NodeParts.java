@@ -3,7 +3,6 @@ package io.stillframe.range.host;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory;
-import io.stillframe.environment.Release;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.apply.LogRoom;
 import io.stillframe.range.clock.ClusterClock;
@@ -55,15 +54,8 @@ final class NodeParts {
         timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());
         NodeHealth health = new NodeHealth(self, replicas, config.listener());
         Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, health);
-        Vouching vouching = new Vouching(
-                self,
-                wal,
-                loop,
-                diskCheck,
-                liveness,
-                replicas.replay,
-                config.listener()::onVouchedFor,
-                () -> config.hasReached(Release.V0_7_1));
+        Vouching vouching =
+                new Vouching(self, wal, loop, diskCheck, liveness, replicas.replay, config.listener()::onVouchedFor);
         services = new NodeServices(wal, new CatchUpPace(loop), liveness, vouching, health, clock, knownTimelines);
 
         background = environment.newBackgroundWorkers("copy", COPY_THREADS);

@@ -1,7 +1,6 @@
 package io.stillframe.range.host;
 
 import io.stillframe.disk.DamagedStoreException;
-import io.stillframe.environment.Release;
 import io.stillframe.governor.Governor;
 import io.stillframe.governor.Urgency;
 import io.stillframe.protocol.ErrorCode;
@@ -104,8 +103,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     /** Reads the store, so it must be called off the range loop. The replicas then start on the loop. */
     public static RangeHost start(RangeHostConfig config) {
-        RangeStore stored =
-                new RangeStore(config.store(), config.environment(), () -> config.hasReached(Release.V0_7_1));
+        RangeStore stored = new RangeStore(config.store(), config.environment());
         RandomGenerator random = config.environment().newRandom();
         NodeParts shared = new NodeParts(config, random);
         RangeHost host = new RangeHost(shared, new LoopParts(config, shared, random, stored));

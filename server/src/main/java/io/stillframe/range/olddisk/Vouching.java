@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,6 @@ public final class Vouching {
     private final Heartbeats heartbeats;
     private final UnbornRanges unborn;
     private final Runnable onSettled;
-    private final BooleanSupplier maySettleInPart;
     private final long startNanos;
     private final Map<Long, Probation> replicas = new LinkedHashMap<>();
     private final Map<Long, Probation> unsettled = new LinkedHashMap<>();
@@ -55,7 +53,6 @@ public final class Vouching {
 
     /**
      * @param onSettled runs when the disk is known to hold all that its peers count on, or its log says for which ranges it does
-     * @param maySettleInPart whether no release can run here any more that would overlook the latter
      */
     public Vouching(
             int self,
@@ -64,15 +61,13 @@ public final class Vouching {
             DiskCheck check,
             Heartbeats heartbeats,
             UnbornRanges unborn,
-            Runnable onSettled,
-            BooleanSupplier maySettleInPart) {
+            Runnable onSettled) {
         this.self = self;
         this.check = check;
         this.loop = loop;
         this.heartbeats = heartbeats;
         this.unborn = unborn;
         this.onSettled = onSettled;
-        this.maySettleInPart = maySettleInPart;
         lockouts = new Lockouts(wal, loop, check, heartbeats);
         diskInDoubt = check.startedInDoubt;
         startNanos = loop.nanoTime();
@@ -142,7 +137,7 @@ public final class Vouching {
             settlementDue = false;
             check.doubts.noteAllSettled();
             onSettled.run();
-        } else if (diskInDoubt && check.isAccused() && maySettleInPart.getAsBoolean()) {
+        } else if (diskInDoubt && check.isAccused()) {
             // Those that need the accuser never settle, and a restart must not put the others in doubt again.
             check.noteSettled(
                     replicas.keySet().stream()

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +54,6 @@ final class Journal {
     private final ReceiptMemory memory;
 
     private final int writers;
-    private final Supplier<Anchors> newAnchors;
     private final TentativeLoads tentative = new TentativeLoads();
     private long commits;
 
@@ -70,8 +68,7 @@ final class Journal {
     /** For each range with unsaved changes, the first page that has some; oldest first. */
     private final SequencedMap<RangeState, Long> unsavedSince = new LinkedHashMap<>();
 
-    Journal(Store store, Tuning tuning, long receiptBytesMax, int writers, Supplier<Anchors> newAnchors) {
-        this.newAnchors = newAnchors;
+    Journal(Store store, Tuning tuning, long receiptBytesMax, int writers) {
         this.writers = writers;
         this.store = store;
         this.tuning = tuning;
@@ -137,7 +134,7 @@ final class Journal {
     }
 
     private void save(RangeState state, Store.Batch batch) {
-        write(state, state.encode(newAnchors.get()), batch);
+        write(state, state.encode(), batch);
     }
 
     private void write(RangeState state, byte[] encoded, Store.Batch batch) {

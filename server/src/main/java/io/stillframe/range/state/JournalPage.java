@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one batch adds to the {@link Journal}. Its writer fills it without a lock, and it gets its number at the commit. */
@@ -43,15 +42,12 @@ final class JournalPage {
     final List<Change> changes = new ArrayList<>();
     private final ByteWriter page;
     private final FieldWriter pageFields;
-    private final Supplier<Anchors> newAnchors;
-    private final Anchors pageAnchors;
+    private final Anchors pageAnchors = new Anchors();
 
     /** What the batch has taken of the heap, beside its page. */
     private long batchBytes;
 
-    JournalPage(int expectedBytes, Supplier<Anchors> newAnchors) {
-        this.newAnchors = newAnchors;
-        pageAnchors = newAnchors.get();
+    JournalPage(int expectedBytes) {
         page = new ByteWriter(expectedBytes);
         pageFields = new FieldWriter(page);
     }
@@ -104,7 +100,7 @@ final class JournalPage {
 
     /** Saves a whole state, which must not change again in this batch. It outdates this page too. */
     void save(RangeState state) {
-        byte[] encoded = state.encode(newAnchors.get());
+        byte[] encoded = state.encode();
         batchBytes += encoded.length;
         changes.add(new Saved(state, encoded));
     }
@@ -129,7 +125,7 @@ final class JournalPage {
     /** Replays a page on the states that the function gives for ranges' ids, and tells of each whose position it moves. */
     static void replay(byte[] row, LongFunction<@Nullable RangeState> states, Consumer<RangeState> onMoved) {
         ByteReader in = new ByteReader(row);
-        Anchors anchors = Anchors.repeated();
+        Anchors anchors = new Anchors();
         while (in.hasMore()) {
             int kind = in.readByte();
             long id = in.readVarint();

@@ -108,18 +108,16 @@ public final class RangeState {
         return encodeOffer(false);
     }
 
-    /** An offer is one message, and fences only ever grow. So they follow too, if every node takes them that way. */
+    /** An offer is one message, and fences only ever grow. So they follow too. */
     public byte[] encodeOffer(boolean fencesFollow) {
         ByteWriter out = new ByteWriter(256);
         return write(
                 form == LogForm.TAGGED ? out.writeByte(TAGGED_OFFER) : out,
                 fencesFollow ? Fences.NONE : shape.fences(),
                 new Sessions(),
-                null,
-                Anchors.repeated());
+                null);
     }
 
-    /** A sender of 0.6.0 that does not know its peers' releases yet puts a flat list of receipts in its offer. */
     public static RangeState decodeOffer(byte[] bytes) {
         return bytes.length > 0 && bytes[0] == TAGGED_OFFER
                 ? TaggedStates.readState(FieldReader.of(bytes, 1))
@@ -143,20 +141,16 @@ public final class RangeState {
     }
 
     byte[] encodeReceipts() {
-        return encodeReceipts(Anchors.repeated());
-    }
-
-    byte[] encodeReceipts(Anchors anchors) {
-        return encodeReceipts(anchors, false);
+        return encodeReceipts(false);
     }
 
     /** Empty if there are none. */
-    public byte[] encodeReceipts(Anchors anchors, boolean withFences) {
+    public byte[] encodeReceipts(boolean withFences) {
         Sessions all = peekAtSessions();
         ByteWriter out = new ByteWriter(256);
         if (form == LogForm.TAGGED) {
             TaggedReceipts.writeSessions(new FieldWriter(out), all);
-            TaggedStates.writeHolds(new FieldWriter(out), holds, anchors);
+            TaggedStates.writeHolds(new FieldWriter(out), holds);
             TaggedStates.writeFences(new FieldWriter(out), withFences ? shape.fences() : Fences.NONE);
         } else if (!all.isEmpty()) {
             PositionalStates.writeSessions(out, all);
@@ -172,7 +166,7 @@ public final class RangeState {
                 List<Fences.Fence> fences = new ArrayList<>(0);
                 Sessions read = TaggedReceipts.readSessions(in, () -> {
                     if (in.number() == TaggedStates.HOLDS) {
-                        TaggedTransactions.readInto(openHolds(), in.fields(), Anchors.repeated());
+                        TaggedTransactions.readInto(openHolds(), in.fields());
                     } else if (in.number() == TaggedStates.FENCE) {
                         fences.add(TaggedStates.readFence(in.fields()));
                     } else {
@@ -186,11 +180,7 @@ public final class RangeState {
     }
 
     byte[] encode() {
-        return encode(Anchors.repeated());
-    }
-
-    byte[] encode(Anchors anchors) {
-        return write(new ByteWriter(256), shape.fences(), peekAtSessions(), holds, anchors);
+        return write(new ByteWriter(256), shape.fences(), peekAtSessions(), holds);
     }
 
     static RangeState decode(LogForm form, byte[] bytes) {
@@ -201,13 +191,12 @@ public final class RangeState {
     }
 
     /** The positional form always has all its fences. */
-    private byte[] write(
-            ByteWriter out, Fences fences, Sessions included, @Nullable Holds includedHolds, Anchors anchors) {
+    private byte[] write(ByteWriter out, Fences fences, Sessions included, @Nullable Holds includedHolds) {
         switch (form) {
             case POSITIONAL -> PositionalStates.writeState(out, this, included);
             case TAGGED -> {
                 TaggedStates.writeState(new FieldWriter(out), this, fences, included);
-                TaggedStates.writeHolds(new FieldWriter(out), includedHolds, anchors);
+                TaggedStates.writeHolds(new FieldWriter(out), includedHolds);
             }
         }
         return out.toBytes();

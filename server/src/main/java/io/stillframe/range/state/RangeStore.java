@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,6 @@ public final class RangeStore {
     private final Tuning tuning;
     private final int writers;
     private final Journal journal;
-    private final Supplier<Anchors> newAnchors;
     private volatile long highestBuriedId = -1;
     private volatile boolean writesTagged;
 
@@ -53,28 +51,20 @@ public final class RangeStore {
                 NodeMemory.ofThisProcess().budget(NodeMemory.Share.RECEIPTS).limitBytes());
     }
 
-    /** @param sharesAnchors whether every node can read holds that share their {@link Anchors} */
-    public RangeStore(Store store, Environment environment, BooleanSupplier sharesAnchors) {
+    public RangeStore(Store store, Environment environment) {
         this(
                 store,
                 environment,
                 environment.memory().budget(NodeMemory.Share.RECEIPTS).limitBytes(),
-                environment.rangeLoops(),
-                () -> new Anchors(
-                        sharesAnchors.getAsBoolean(),
-                        environment
-                                .memory()
-                                .budget(NodeMemory.Share.TRANSACTIONS)
-                                .limitBytes()));
+                environment.rangeLoops());
     }
 
     RangeStore(Store store, Tuning tuning, long receiptBytesMax) {
-        this(store, tuning, receiptBytesMax, 1, Anchors::repeated);
+        this(store, tuning, receiptBytesMax, 1);
     }
 
-    RangeStore(Store store, Tuning tuning, long receiptBytesMax, int writers, Supplier<Anchors> newAnchors) {
-        this.newAnchors = newAnchors;
-        this.journal = new Journal(store, tuning, receiptBytesMax, writers, newAnchors);
+    RangeStore(Store store, Tuning tuning, long receiptBytesMax, int writers) {
+        this.journal = new Journal(store, tuning, receiptBytesMax, writers);
         this.tuning = tuning;
         this.writers = writers;
         this.store = store;
@@ -122,11 +112,6 @@ public final class RangeStore {
         return writesTagged ? LogForm.TAGGED : LogForm.POSITIONAL;
     }
 
-    /** For the holds of one copy. Any thread may call this. */
-    public Anchors newAnchors() {
-        return newAnchors.get();
-    }
-
     private void noteForm(RangeState state) {
         if (state.form == LogForm.TAGGED) {
             writesTagged = true;
@@ -168,7 +153,7 @@ public final class RangeStore {
         int entries = tasks.stream().mapToInt(task -> task.entries().size()).sum();
         journal.claim(tasks);
         while (results.size() < tasks.size()) {
-            commit(new JournalPage(PAGE_BYTES_PER_ENTRY * (entries + tasks.size()), newAnchors), (batch, page) -> {
+            commit(new JournalPage(PAGE_BYTES_PER_ENTRY * (entries + tasks.size())), (batch, page) -> {
                 do {
                     results.add(apply(tasks.get(results.size()), batch, page, replies, diskRoom));
                 } while (results.size() < tasks.size() && !page.isFull(tuning));
@@ -290,7 +275,7 @@ public final class RangeStore {
                 for (RangeState remnant : remnants) {
                     remnant.tailEnd = whole.ahead().applied;
                     whole.within(remnant.shape.descriptor())
-                            .save(newAnchors(), (key, row) -> commit((batch, _) -> batch.putSystem(key, row)));
+                            .save((key, row) -> commit((batch, _) -> batch.putSystem(key, row)));
                 }
             }
             return Overtaking.allIn(snapshot).get(old.shape.id());
@@ -428,7 +413,7 @@ public final class RangeStore {
     }
 
     private void commit(BiConsumer<Store.Batch, JournalPage> changes) {
-        commit(new JournalPage(PAGE_BYTES_PER_ENTRY, newAnchors), changes);
+        commit(new JournalPage(PAGE_BYTES_PER_ENTRY), changes);
     }
 
     private void commit(JournalPage page, BiConsumer<Store.Batch, JournalPage> changes) {

@@ -39,7 +39,7 @@ public final class Remains {
     public boolean replay(List<Entry> entries) {
         List<Entry> usable = entries.stream().takeWhile(Remains::standsAlone).toList();
         if (!usable.isEmpty()) {
-            JournalPage unsaved = new JournalPage(1 << 10, Anchors::shared);
+            JournalPage unsaved = new JournalPage(1 << 10);
             new EntryApplier(new ApplyTask(ahead, usable, null), tail, unsaved, new ReplyRoom(1), _ -> true).run();
         }
         return !usable.isEmpty();

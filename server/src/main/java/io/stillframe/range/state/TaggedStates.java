@@ -98,10 +98,10 @@ final class TaggedStates {
         }
     }
 
-    static void writeHolds(FieldWriter out, @Nullable Holds holds, Anchors anchors) {
+    static void writeHolds(FieldWriter out, @Nullable Holds holds) {
         if (holds != null && !holds.isEmpty()) {
             int start = out.begin(HOLDS);
-            TaggedTransactions.writeAll(out, holds, anchors);
+            TaggedTransactions.writeAll(out, holds);
             out.end(start);
         }
     }
@@ -124,7 +124,7 @@ final class TaggedStates {
                 case SESSIONS -> sessions = TaggedReceipts.readSessions(in.fields());
                 case HOLDS -> {
                     holds = new Holds();
-                    TaggedTransactions.readInto(holds, in.fields(), Anchors.repeated());
+                    TaggedTransactions.readInto(holds, in.fields());
                 }
                 case UNREADABLE -> unreadable = readUnreadable(in.fields());
                 case TRUST -> trust = TRUSTS.constantOf(in.count());

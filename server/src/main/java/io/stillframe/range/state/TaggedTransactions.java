@@ -181,7 +181,8 @@ final class TaggedTransactions {
         }
     }
 
-    static void writeAll(FieldWriter out, Holds holds, Anchors anchors) {
+    static void writeAll(FieldWriter out, Holds holds) {
+        Anchors anchors = new Anchors();
         holds.all().forEach(hold -> writeHold(out, hold, holds.baseOf(hold), anchors));
         holds.decisions().forEach(decision -> writeDecision(out, decision));
     }
@@ -215,6 +216,11 @@ final class TaggedTransactions {
     }
 
     /** Adds any number of holds and decisions. */
+    static void readInto(Holds holds, FieldReader in) {
+        readInto(holds, in, new Anchors());
+    }
+
+    /** The same within a page, whose holds share anchors across its records. */
     static void readInto(Holds holds, FieldReader in, Anchors anchors) {
         while (in.next()) {
             switch (in.number()) {

@@ -42,12 +42,10 @@ public record Tail(RangeState ahead, List<Version> versions) {
                         .toList());
     }
 
-    void save(Anchors anchors, BiConsumer<Key, byte[]> put) {
+    void save(BiConsumer<Key, byte[]> put) {
         Key prefix = prefixOf(ahead.shape.id());
         ByteWriter row = new ByteWriter(256).writeByte(FORMAT).writeBoolean(ahead.form == LogForm.TAGGED);
-        put.accept(
-                Journal.numbered(prefix, 0),
-                row.writeBytes(ahead.encode(anchors)).toBytes());
+        put.accept(Journal.numbered(prefix, 0), row.writeBytes(ahead.encode()).toBytes());
         row.clear();
         for (int count = 1; count <= versions.size(); count++) {
             Version version = versions.get(count - 1);

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +28,8 @@ final class Participant {
     private final Requests requests;
     private final Store store;
     private final HoldRoom room;
-    private final BooleanSupplier allPassOwnSpans;
 
-    Participant(Requests requests, Store store, HoldRoom room, BooleanSupplier allPassOwnSpans) {
-        this.allPassOwnSpans = allPassOwnSpans;
+    Participant(Requests requests, Store store, HoldRoom room) {
         this.store = store;
         this.requests = requests;
         this.room = room;
@@ -47,8 +44,7 @@ final class Participant {
             reply.accept(HoldRoom.NO_ROOM);
             return;
         }
-        LogCommand.Prepare command =
-                new LogCommand.Prepare(prepare.id(), prepare.anchor(), prepare.part(), allPassOwnSpans.getAsBoolean());
+        LogCommand.Prepare command = new LogCommand.Prepare(prepare.id(), prepare.anchor(), prepare.part(), true);
         Proposal proposal =
                 new Proposal(command, prepare.after() + 1, patience(prepare.patient()), Proposal.Stamper.PLAIN);
         Map<Key, Integer> sizes = new HashMap<>();

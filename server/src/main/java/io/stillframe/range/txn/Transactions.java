@@ -1,7 +1,6 @@
 package io.stillframe.range.txn;
 
 import io.stillframe.environment.NodeMemory;
-import io.stillframe.environment.Release;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -19,7 +18,6 @@ import io.stillframe.range.state.LogForm;
 import io.stillframe.storage.Store;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The way in for requests: it takes those that need other ranges, and passes the rest on. */
@@ -39,15 +37,14 @@ public final class Transactions {
             Requests requests,
             Store store,
             StoreWriter writer,
-            Courier courier,
-            IntPredicate hasReached) {
+            Courier courier) {
         this.node = services.node();
         this.replicas = replicas;
         this.requests = requests;
         ClusterClock clock = services.shared().clock();
         HoldRoom room = new HoldRoom(node.environment().memory().budget(NodeMemory.Share.TRANSACTIONS));
         coordinator = new Coordinator(courier, replicas, requests, clock, node, room);
-        participant = new Participant(requests, store, room, () -> hasReached.test(Release.V0_7_1));
+        participant = new Participant(requests, store, room);
         inquiries = new Inquiries(replicas, requests, writer, clock, coordinator::isLive);
         recovery = new Recovery(node, writer, coordinator, room);
     }

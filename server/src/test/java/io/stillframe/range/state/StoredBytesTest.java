@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -105,8 +106,28 @@ class StoredBytesTest {
             useDeadlines(left);
         }
 
-        assertThat(String.join("", lines)).isEqualTo(pinned());
+        assertThat(String.join("", lines)).isEqualTo(pinned(form.name().toLowerCase(Locale.ROOT)));
         assertThat(new RangeStore(store).recover().states().getFirst().encode()).isEqualTo(left.encode());
+    }
+
+    /** Version 0.7.0 gave each hold its anchor. */
+    @Test
+    void repeatedAnchorsReadAsTheSharedOnes() throws IOException {
+        List<String> old = pinned("repeated-anchors").lines().toList();
+        for (String line : old) {
+            String[] words = line.split(" ", -1);
+            byte[] bytes = HexFormat.of().parseHex(words[1]);
+            if (words[0].equals("state")) {
+                note("state", RangeState.decode(LogForm.TAGGED, bytes).encode());
+            } else {
+                RangeState state = RangeState.founded(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), true));
+                state.form = LogForm.TAGGED;
+                state.decodeReceipts(bytes);
+                note("receipts", state.encodeReceipts());
+            }
+        }
+
+        assertThat(pinned("tagged")).contains(lines).doesNotContain(old.toArray(String[]::new));
     }
 
     private void takePartInTransactions(RangeState state) {
@@ -161,9 +182,8 @@ class StoredBytesTest {
         apply(state, new LogCommand.Load(1, List.of(new Version(A, 0, bytes("row"), 2 * START))));
     }
 
-    private String pinned() throws IOException {
-        try (InputStream in =
-                getClass().getResourceAsStream("/formats/" + form.name().toLowerCase(Locale.ROOT) + ".txt")) {
+    private String pinned(String name) throws IOException {
+        try (InputStream in = getClass().getResourceAsStream("/formats/" + name + ".txt")) {
             return new String(in.readAllBytes(), UTF_8);
         }
     }

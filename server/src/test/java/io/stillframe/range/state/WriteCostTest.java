@@ -14,6 +14,7 @@ import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.raft.Entry;
+import io.stillframe.range.hold.Holds;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.MemoryDisk;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +37,7 @@ class WriteCostTest {
 
     private final SimProcess process = new Simulator(1).newMachine("node").start();
     private final Store store = new MemoryDisk().open(process, process.newLoop("timers"));
-    private RangeStore ranges = rangeStore(Anchors::shared);
+    private RangeStore ranges = rangeStore();
     private RangeState state = RangeState.founded(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), false));
 
     @Test
@@ -56,7 +56,7 @@ class WriteCostTest {
             apply(command);
             assertThat(state.heldKeys().heapBytes()).isLessThanOrEqualTo(cost.heapBytes());
             ByteWriter saved = new ByteWriter(0);
-            TaggedStates.writeHolds(new FieldWriter(saved), state.holds, Anchors.shared());
+            TaggedStates.writeHolds(new FieldWriter(saved), state.holds);
             assertThat((long) saved.size()).isLessThanOrEqualTo(cost.heapBytes());
 
             apply(new LogCommand.Resolve(Key.EMPTY, id, state.applied().timestamp() + 1));
@@ -95,19 +95,21 @@ class WriteCostTest {
 
     @Test
     void holdsThatWereSavedWithAnAnchorEachShareItOnceTheyAreRead() {
-        ranges = rangeStore(Anchors::repeated);
         ranges.found(List.of(state));
         apply(widePrepare(1));
         apply(widePrepare(2));
-        byte[] asSaved = state.encode();
+        ByteWriter saved = new ByteWriter(0);
+        state.peekAtHolds()
+                .all()
+                .forEach(hold -> TaggedTransactions.writeHold(new FieldWriter(saved), hold, 0, new Anchors()));
 
-        ranges = rangeStore(Anchors::shared);
-        state = ranges.recover().states().getFirst();
+        Holds read = new Holds();
+        TaggedTransactions.readInto(read, FieldReader.of(saved.toBytes(), 0));
 
         Set<Key> anchors = Collections.newSetFromMap(new IdentityHashMap<>());
-        state.peekAtHolds().all().forEach(hold -> anchors.add(hold.anchor));
+        read.all().forEach(hold -> anchors.add(hold.anchor));
+        assertThat(saved.size()).isGreaterThan(600 * 8000);
         assertThat(anchors.size()).isEqualTo(2);
-        assertThat(Arrays.equals(state.encode(), asSaved)).isTrue();
     }
 
     @Test
@@ -118,14 +120,14 @@ class WriteCostTest {
         try (Store.Snapshot snapshot = store.snapshot()) {
             snapshot.forEachSystem(Span.ALL, (_, row) -> assertThat(row.length).isLessThan(50_000));
         }
-        RangeState recovered = rangeStore(Anchors::shared).recover().states().getFirst();
-        RangeState decoded = RangeState.decode(LogForm.TAGGED, state.encode(Anchors.shared()));
+        RangeState recovered = rangeStore().recover().states().getFirst();
+        RangeState decoded = RangeState.decode(LogForm.TAGGED, state.encode());
         assertThat(List.of(recovered, decoded)).allMatch(read -> Arrays.equals(read.encode(), state.encode()));
     }
 
     @Test
     void aStateThatIsSavedToShelveItsReceiptsHasEachAnchorOnce() {
-        ranges = new RangeStore(store, Tuning.USUAL, 1, 1, Anchors::shared);
+        ranges = new RangeStore(store, Tuning.USUAL, 1, 1);
         ranges.found(List.of(state));
         apply(widePrepare(1));
         Write write = new Write(List.of(), List.of(Step.put(Key.of("other"), new byte[1])), false);
@@ -135,21 +137,6 @@ class WriteCostTest {
 
         assertThat(state.receiptBytesInMemory()).isZero();
         assertThat(state.savedBytes).isBetween(8000, 50_000);
-    }
-
-    @Test
-    void duringAnUpgradeAnchorsAreRepeatedAsFarAsTheHeapAllows() {
-        ranges.found(List.of(state));
-        apply(widePrepare(1));
-
-        Anchors ample = new Anchors(false, 10 << 20);
-        assertThat(Arrays.equals(state.encodeReceipts(ample), state.encodeReceipts()))
-                .isTrue();
-        assertThat(ample.suitEveryNode()).isTrue();
-
-        Anchors tight = new Anchors(false, 100_000);
-        assertThat(state.encodeReceipts(tight).length).isLessThan(150_000);
-        assertThat(tight.suitEveryNode()).isFalse();
     }
 
     private static LogCommand widePrepare(int number) {
@@ -211,8 +198,8 @@ class WriteCostTest {
         return rows;
     }
 
-    private RangeStore rangeStore(Supplier<Anchors> anchors) {
-        return new RangeStore(store, Tuning.USUAL, 1 << 20, 1, anchors);
+    private RangeStore rangeStore() {
+        return new RangeStore(store, Tuning.USUAL, 1 << 20, 1);
     }
 
     private void apply(LogCommand command) {
