@@ -19,11 +19,13 @@ final class SimConnection implements Connection {
     private final Simulator simulator;
     private final SimProcess process;
     private final Loop loop;
-    private final Queue<byte[]> outgoing = new ArrayDeque<>();
+    private final Queue<Frame> outgoing = new ArrayDeque<>();
     private Network.@Nullable Receiver receiver;
     private @Nullable SimConnection peer;
     private boolean closed;
     private boolean inFlight;
+
+    private record Frame(byte[] bytes, @Nullable Trail trail) {}
 
     SimConnection(Simulator simulator, SimProcess process, Loop loop) {
         this.simulator = simulator;
@@ -38,7 +40,7 @@ final class SimConnection implements Connection {
         }
         simulator.traceFrame(frame);
         simulator.network().onSent(this, frame);
-        outgoing.add(frame);
+        outgoing.add(new Frame(frame, simulator.followsTrails() ? Trail.after(Trail.Step.FRAME, "from " + host()) : null));
         resume();
         return true;
     }
@@ -107,7 +109,7 @@ final class SimConnection implements Connection {
             return;
         }
         for (int i = 0; i < frames && !outgoing.isEmpty(); i++) {
-            if (simulator.network().isTooLarge(host(), target.host(), outgoing.element())) {
+            if (simulator.network().isTooLarge(host(), target.host(), outgoing.element().bytes())) {
                 return;
             }
             target.deliver(outgoing.remove());
@@ -119,10 +121,12 @@ final class SimConnection implements Connection {
         }
     }
 
-    private void deliver(byte[] frame) {
-        if (!closed) {
-            loop.execute(() -> requireNonNull(receiver).onFrame(frame));
+    private void deliver(Frame frame) {
+        if (closed) {
+            return;
         }
+        Runnable receipt = () -> requireNonNull(receiver).onFrame(frame.bytes());
+        loop.execute(frame.trail() == null ? receipt : () -> Trail.within(frame.trail(), receipt));
     }
 
     private void markClosed(String reason) {

@@ -124,6 +124,7 @@ public final class SimFolder {
         @Override
         public void sync() throws IOException {
             beforeChange();
+            Trail.take(Trail.Step.SYNC, "of a folder");
             unsynced.clear();
             syncedFiles.clear();
             syncedFiles.putAll(files);
@@ -195,6 +196,7 @@ public final class SimFolder {
                     file().failSync(failureRandom);
                     throw new FailedSync();
                 }
+                Trail.take(Trail.Step.SYNC, "of a file");
                 file().sync();
             }
 

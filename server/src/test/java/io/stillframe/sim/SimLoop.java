@@ -58,9 +58,10 @@ final class SimLoop implements Loop {
         }
 
         Timer start() {
+            Trail trail = simulator.followsTrails() ? Trail.after(Trail.Step.TIMER, "of " + delay + " on " + thread) : null;
             simulator.after(process.machine().trueNanos(delay), () -> {
                 if (task != null) {
-                    thread.execute(this::fire);
+                    thread.execute(this::fire, trail);
                 }
             });
             return this;

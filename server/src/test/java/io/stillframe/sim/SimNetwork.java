@@ -156,6 +156,9 @@ public final class SimNetwork {
     }
 
     long delayNanos() {
+        if (simulator.followsTrails()) {
+            return 1_000_000;
+        }
         return simulator.random().nextLong(simulator.chance(0.005) ? 30 * delayNanosMax : delayNanosMax);
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.sim;
 
+import org.jspecify.annotations.Nullable;
 import io.stillframe.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -7,15 +8,17 @@ import java.util.concurrent.Executor;
 
 /** A thread: it runs its tasks in order, after random delays. A task itself takes no time. */
 final class SimThread implements Executor {
-    /** How long a thread takes to get to its tasks: usually up to the first figure, rarely up to the second. */
+    /** How long a thread takes to get to its tasks: usually up to the first figure, rarely up to the second. The third is for trails. */
     enum Kind {
-        LOOP(100_000, 5_000_000),
-        WORKER(1_000_000, 50_000_000);
+        LOOP(100_000, 5_000_000, 1_000),
+        WORKER(1_000_000, 50_000_000, 1_500_000);
 
         private final long usualNanos;
         private final long rareNanos;
+        private final long fixedNanos;
 
-        Kind(long usualNanos, long rareNanos) {
+        Kind(long usualNanos, long rareNanos, long fixedNanos) {
+            this.fixedNanos = fixedNanos;
             this.usualNanos = usualNanos;
             this.rareNanos = rareNanos;
         }
@@ -41,10 +44,20 @@ final class SimThread implements Executor {
 
     @Override
     public void execute(Runnable task) {
+        Trail trail = simulator.followsTrails() ? Trail.current() : null;
+        execute(task, trail == null || running ? trail : Trail.after(Trail.Step.THREAD_CHANGE, "to " + this));
+    }
+
+    @Override
+    public String toString() {
+        return name + " of " + process.machine().name();
+    }
+
+    void execute(Runnable task, @Nullable Trail trail) {
         if (!process.isAlive()) {
             return;
         }
-        tasks.add(task);
+        tasks.add(trail == null ? task : () -> Trail.within(trail, task));
         if (!awake) {
             awake = true;
             scheduleTurn();
@@ -56,6 +69,10 @@ final class SimThread implements Executor {
     }
 
     private void scheduleTurn() {
+        if (simulator.followsTrails()) {
+            simulator.after(kind.fixedNanos, turn);
+            return;
+        }
         long delayMax = simulator.chance(simulator.threadPauseRate()) ? kind.rareNanos : kind.usualNanos;
         simulator.after(simulator.random().nextLong(delayMax), turn);
     }

@@ -25,6 +25,7 @@ public final class Simulator {
     private Tuning tuning = Tuning.USUAL;
     private int rangeLoopsMax = 1;
     private double threadPauseRate = 0.01;
+    private boolean followsTrails;
     private long nowNanos;
     private long scheduled;
     private long traceHash;
@@ -101,6 +102,18 @@ public final class Simulator {
     /** For a test that bounds a wait, which the threads' own rare pauses of up to 50 ms would blur. */
     public void stopPausingThreads() {
         threadPauseRate = 0;
+    }
+
+    /**
+     * From now on each task knows its {@link Trail}. Frames and threads take fixed times, so that the same path is always the
+     * slowest: a millisecond for a frame, more for a worker, which stands for the disk, and next to nothing for a loop.
+     */
+    public void followTrails() {
+        followsTrails = true;
+    }
+
+    boolean followsTrails() {
+        return followsTrails;
     }
 
     double threadPauseRate() {
