@@ -134,7 +134,9 @@ class RequestCostTest {
                 paths.stream().collect(groupingBy(Cost::of)).values(), Comparator.comparingInt(List::size));
         String steps = usual.getFirst().stream().map(Trail::toString).collect(joining("\n  "));
 
-        assertThat(Cost.of(usual.getFirst())).as("the cost of this path:%n  %s%n", steps).isEqualTo(pinned);
+        assertThat(Cost.of(usual.getFirst()))
+                .as("the cost of this path:%n  %s%n", steps)
+                .isEqualTo(pinned);
         assertThat(usual.size()).as("requests that took the usual path").isGreaterThan(SAMPLES * 2 / 3);
     }
 

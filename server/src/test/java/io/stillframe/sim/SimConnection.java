@@ -40,7 +40,8 @@ final class SimConnection implements Connection {
         }
         simulator.traceFrame(frame);
         simulator.network().onSent(this, frame);
-        outgoing.add(new Frame(frame, simulator.followsTrails() ? Trail.after(Trail.Step.FRAME, "from " + host()) : null));
+        outgoing.add(
+                new Frame(frame, simulator.followsTrails() ? Trail.after(Trail.Step.FRAME, "from " + host()) : null));
         resume();
         return true;
     }
@@ -109,7 +110,9 @@ final class SimConnection implements Connection {
             return;
         }
         for (int i = 0; i < frames && !outgoing.isEmpty(); i++) {
-            if (simulator.network().isTooLarge(host(), target.host(), outgoing.element().bytes())) {
+            if (simulator
+                    .network()
+                    .isTooLarge(host(), target.host(), outgoing.element().bytes())) {
                 return;
             }
             target.deliver(outgoing.remove());

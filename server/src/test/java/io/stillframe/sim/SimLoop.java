@@ -58,7 +58,8 @@ final class SimLoop implements Loop {
         }
 
         Timer start() {
-            Trail trail = simulator.followsTrails() ? Trail.after(Trail.Step.TIMER, "of " + delay + " on " + thread) : null;
+            Trail trail =
+                    simulator.followsTrails() ? Trail.after(Trail.Step.TIMER, "of " + delay + " on " + thread) : null;
             simulator.after(process.machine().trueNanos(delay), () -> {
                 if (task != null) {
                     thread.execute(this::fire, trail);

@@ -1,10 +1,10 @@
 package io.stillframe.sim;
 
-import org.jspecify.annotations.Nullable;
 import io.stillframe.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A thread: it runs its tasks in order, after random delays. A task itself takes no time. */
 final class SimThread implements Executor {
