@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Downloads;
+
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
@@ -114,7 +116,7 @@ record BeyondTheLog(
     /** A manifest may have come after its backup's files were erased. */
     private boolean hasCatalog(String id) {
         Manifest backup = inventory.manifests().find(id);
-        return backup != null && destination.readExpected(backup.catalog().file(), 0, 1) != null;
+        return backup != null && Downloads.expected(destination, backup.catalog().file(), 0, 1) != null;
     }
 
     private long endOf(Snapshot log) {

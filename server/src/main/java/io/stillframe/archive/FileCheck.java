@@ -1,5 +1,9 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.FileFault;
+
+import io.stillframe.archive.destination.Downloads;
+
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.Section;
@@ -35,12 +39,22 @@ final class FileCheck {
         if (Collections.binarySearch(listed, expected, ORDER) >= 0) {
             return null;
         }
+        try {
+            Downloads.checked(section.file(), () -> endOf(section));
+            return null;
+        } catch (FileFault fault) {
+            return fault.getMessage();
+        }
+    }
+
+    private byte[] endOf(Section section) {
         byte[] end = destination.readExpected(section.file(), section.fileBytes() - 1, 2);
         if (end == null) {
-            return section.file() + " is missing";
+            throw new FileFault(section.file() + " is missing");
         }
-        return end.length == 1
-                ? null
-                : section.file() + " does not have the " + section.fileBytes() + " bytes that were written";
+        if (end.length != 1) {
+            throw new FileFault(section.file() + " does not have the " + section.fileBytes() + " bytes that were written");
+        }
+        return end;
     }
 }

@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Downloads;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -252,6 +254,16 @@ final class Manifests {
     /** Null if there is no such backup, as when it was pruned after a listing. */
     @Nullable
     Manifest find(String id) {
+        return Downloads.present(Layout.manifestOf(id), () -> findUnexpected(id));
+    }
+
+    /** The same for one who can do without it, and so need not ask twice. */
+    @Nullable
+    Manifest findUnexpected(String id) {
+        return Downloads.checked(Layout.manifestOf(id), () -> download(id));
+    }
+
+    private @Nullable Manifest download(String id) {
         String name = Layout.manifestOf(id);
         byte[] content = destination.readExpected(name, 0, CheckedJson.BYTES_MAX);
         if (content == null || Arrays.equals(content, SHUT_OUT)) {

@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Downloads;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.archive.destination.ArchiveException;
@@ -42,12 +44,15 @@ public final class Marks {
 
     /** Whether this destination has the mark. One that was made with another key is refused. */
     public boolean isMarked(String backupId) {
-        byte[] found = destination.read(Layout.markOf(backupId), 0, 1024);
-        if (found != null && !Arrays.equals(found, mark())) {
-            throw ArchiveException.refused("the key file differs from the one that backup " + backupId
-                    + " started with. Give every node the same key");
-        }
-        return found != null;
+        String name = Layout.markOf(backupId);
+        return Downloads.checked(name, () -> {
+            byte[] found = Downloads.present(name, () -> destination.read(name, 0, 1024));
+            if (found != null && !Arrays.equals(found, mark())) {
+                throw ArchiveException.refused("the key file differs from the one that backup " + backupId
+                        + " started with. Give every node the same key");
+            }
+            return found != null;
+        });
     }
 
     /** Whether the job of this name writes here, whatever its key and its name for the collection. */

@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Downloads;
+
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.destination.ArchiveException;
@@ -152,7 +154,7 @@ public final class Merge {
         IntStream.range(0, slices())
                 .mapToObj(this::receiptOf)
                 .forEach(name -> reads.submit(() -> {
-                    Receipt receipt = merges.sealed.readIfSound(name, Receipt.class);
+                    Receipt receipt = Downloads.present(name, () -> merges.sealed.readIfSound(name, Receipt.class));
                     if (receipt == null) {
                         throw new BackupRejected(name + " is missing or damaged. Run the merge again");
                     }

@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Downloads;
+
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
@@ -59,7 +61,7 @@ record Publisher(
 
     private Manifest publish(List<Section> lists, Pieces pieces, RandomGenerator random) {
         // An earlier attempt may have got this far, or further.
-        Manifest manifest = manifests.find(spec.id());
+        Manifest manifest = manifests.findUnexpected(spec.id());
         if (manifest == null) {
             manifest = storeManifest(storeCatalog(lists, pieces, random), random);
         }
@@ -95,7 +97,7 @@ record Publisher(
      * ended is in the reading of the log before this, or takes the catalog. The mark also goes once the backup is complete.
      */
     private void requireMark(Manifest manifest) {
-        if (destination.readExpected(Layout.markOf(spec.id()), 0, 1) == null && manifests.find(spec.id()) == null) {
+        if (Downloads.expected(destination, Layout.markOf(spec.id()), 0, 1) == null && manifests.find(spec.id()) == null) {
             destination.deleteIfAllowed(List.of(manifest.catalog().file()));
             throw deleted();
         }
@@ -147,7 +149,7 @@ record Publisher(
                 boolean whole = now.source() != Source.NO_LOG_YET
                         && manifest.equals(manifests.find(spec.id()))
                         && (checked
-                                ? destination.readExpected(manifest.catalog().file(), 0, 1) != null
+                                ? Downloads.expected(destination, manifest.catalog().file(), 0, 1) != null
                                 : eraser.hasItsFiles(manifest));
                 if (!whole) {
                     throw deleted();

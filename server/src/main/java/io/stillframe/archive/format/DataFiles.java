@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import io.stillframe.archive.destination.Downloads;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.destination.ArchiveException;
@@ -25,6 +27,16 @@ public final class DataFiles {
 
     /** Leaves some of an object store's connections to other calls, and bounds the threads that a hung share strands. */
     private static final int FETCHES_MAX = 48;
+
+    /** A section's index and, if it was fetched whole, its bytes. */
+    private record Opened(SectionIndex index, byte @Nullable [] held) {}
+
+    private record Wrapped(FileBytes usual, FileBytes uncached) implements FileBytes {
+        @Override
+        public byte @Nullable [] read(long offset, int length) {
+            return usual.read(offset, length);
+        }
+    }
 
     private final Destination destination;
     private final Keyring keys;
@@ -94,7 +106,7 @@ public final class DataFiles {
         SectionIndex index = indexes.getIfPresent(section);
         if (index == null) {
             // Not through the cache's loader, where a read that hangs would hold a lock.
-            index = SectionIndex.read(stored(section), section, key);
+            index = checked(section, stored(section), file -> SectionIndex.read(file, section, key));
             indexes.put(section, index);
         }
         return index;
@@ -143,20 +155,29 @@ public final class DataFiles {
             int wholeBytesMax) {
         boolean whole = section.offset() >= 0 && section.storedBytes() > 0 && section.storedBytes() <= wholeBytesMax;
         FileBytes file = stored(section);
-        byte[] held = whole ? file.read(section.offset(), (int) section.storedBytes() + section.bytesBeyond()) : null;
-        if (whole && held == null) {
-            throw ArchiveException.missing(section.file());
-        }
-        SectionIndex index =
-                held == null ? index(section) : SectionIndex.read(FileBytes.of(held, section.offset()), section, key);
+        Opened opened = whole ? checked(section, file, from -> readWhole(section, from)) : new Opened(index(section), null);
+        SectionIndex index = opened.index();
+        byte[] held = opened.held();
         BlockCodec codec = new BlockCodec(section.file(), key, index.footer().salt());
         SectionReader reader =
                 new SectionReader(file, section.file(), codec, wanted.apply(index), span, readAheadBytes);
         return held == null ? reader : reader.having(held, section.offset());
     }
 
+    private Opened readWhole(Section section, FileBytes file) {
+        byte[] held = file.read(section.offset(), (int) section.storedBytes() + section.bytesBeyond());
+        if (held == null) {
+            throw ArchiveException.missing(section.file());
+        }
+        return new Opened(SectionIndex.read(FileBytes.of(held, section.offset()), section, key), held);
+    }
+
+    private static <T> T checked(Section section, FileBytes file, Function<FileBytes, T> reading) {
+        return Downloads.checked(section.file(), () -> reading.apply(file), () -> reading.apply(file.uncached()));
+    }
+
     private FileBytes stored(Section section) {
-        return access.apply(section, (offset, length) -> {
+        FileBytes direct = (offset, length) -> {
             byte[] bytes = destination.readExpected(section.file(), offset, length);
             if (bytes == null) {
                 requireNotFolded(Layout.backupOf(section.file()));
@@ -164,11 +185,12 @@ public final class DataFiles {
                 bytesRead.addAndGet(bytes.length);
             }
             return bytes;
-        });
+        };
+        return new Wrapped(access.apply(section, direct), direct);
     }
 
     private void requireNotFolded(String backupId) {
-        if (RoundId.isRound(backupId) && destination.read(Layout.manifestOf(backupId), 0, 1) == null) {
+        if (RoundId.isRound(backupId) && Downloads.expected(destination, Layout.manifestOf(backupId), 0, 1) == null) {
             throw new RoundReplaced(backupId);
         }
     }

@@ -9,6 +9,11 @@ public interface FileBytes {
     /** As {@link Destination#read}. */
     byte @Nullable [] read(long offset, int length);
 
+    /** The same file, past any cache, which may hold a bad download. */
+    default FileBytes uncached() {
+        return this;
+    }
+
     /** Reads a stretch of the file now, and answers reads that start within it from memory. */
     default FileBytes holding(long start, int bytes) {
         byte[] held = read(start, bytes);

@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import io.stillframe.archive.destination.Downloads;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
@@ -92,7 +94,7 @@ public final class Identities implements Keyring.EarlierKeys {
 
     private Identity read(long number) {
         Identity identity =
-                CheckedJson.read(destination, nameOf(number), Identity.FORMAT_WITH_LOG, Identity.class, "key_file");
+                Downloads.present(nameOf(number), () -> CheckedJson.read(destination, nameOf(number), Identity.FORMAT_WITH_LOG, Identity.class, "key_file"));
         if (identity == null) {
             throw new ArchiveException(nameOf(number) + " is listed, but cannot be read yet", true, null);
         }

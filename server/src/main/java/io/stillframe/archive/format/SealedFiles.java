@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import io.stillframe.archive.destination.Downloads;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
@@ -36,7 +38,10 @@ public record SealedFiles(Destination destination, Keyring keys) {
 
     /** Null if there is no such file, or it was not written with one of the keys. */
     public <T> @Nullable T read(String name, Class<T> type) {
-        byte[] content = destination.readExpected(name, 0, BYTES_MAX);
+        return Downloads.checked(name, () -> decode(name, destination.readExpected(name, 0, BYTES_MAX), type));
+    }
+
+    private <T> @Nullable T decode(String name, byte @Nullable [] content, Class<T> type) {
         if (content == null) {
             return null;
         }

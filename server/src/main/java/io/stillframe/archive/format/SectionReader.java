@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import io.stillframe.archive.destination.Downloads;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.ByteReader;
@@ -186,17 +188,25 @@ final class SectionReader implements VersionSource {
         }
         nextBlock++;
         int at = (int) (entry.offset() - fetchedOffset);
-        if (Digests.crc32c(fetched, at, entry.storedBytes()) != entry.crc32c()) {
-            throw ArchiveException.damaged(name, "the block at byte " + entry.offset() + " fails its checksum");
-        }
         raw = raw.length < entry.rawBytes() ? new byte[entry.rawBytes()] : raw;
-        codec.unpack(fetched, at, entry.storedBytes(), entry.offset(), raw, entry.rawBytes());
+        Downloads.checked(
+                name,
+                () -> unpack(entry, fetched, at),
+                () -> unpack(entry, read(file.uncached(), entry.offset(), entry.storedBytes()), 0));
         fetched = at + entry.storedBytes() == fetched.length ? NOTHING : fetched;
         unread = new ByteReader(raw, entry.rawBytes());
         decode();
         if (decoded.compareKey(announced) != 0) {
             throw ArchiveException.damaged(name, "a block does not start where its index says");
         }
+    }
+
+    private byte[] unpack(Block block, byte[] stored, int at) {
+        if (Digests.crc32c(stored, at, block.storedBytes()) != block.crc32c()) {
+            throw ArchiveException.damaged(name, "the block at byte " + block.offset() + " fails its checksum");
+        }
+        codec.unpack(stored, at, block.storedBytes(), block.offset(), raw, block.rawBytes());
+        return raw;
     }
 
     private int endOfFetchFrom(int first) {
@@ -211,7 +221,11 @@ final class SectionReader implements VersionSource {
     private byte[] read(int first, int end) {
         long offset = blocks.get(first).offset();
         int length = (int) (blocks.get(end - 1).end() - offset);
-        byte[] bytes = file.read(offset, length);
+        return Downloads.checked(name, () -> read(file, offset, length), () -> read(file.uncached(), offset, length));
+    }
+
+    private byte[] read(FileBytes from, long offset, int length) {
+        byte[] bytes = from.read(offset, length);
         if (bytes == null) {
             throw ArchiveException.missing(name);
         }

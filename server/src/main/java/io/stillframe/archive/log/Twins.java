@@ -1,5 +1,9 @@
 package io.stillframe.archive.log;
 
+import io.stillframe.archive.destination.FileFault;
+
+import io.stillframe.archive.destination.Downloads;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import java.util.Arrays;
@@ -26,6 +30,10 @@ record Twins(Destination destination) {
 
     /** The decoder gives null for damaged content. */
     <T> T read(String name, Function<byte[], @Nullable T> decoder) {
+        return Downloads.checked(name, () -> readEither(name, decoder));
+    }
+
+    private <T> T readEither(String name, Function<byte[], @Nullable T> decoder) {
         ArchiveException failure = new DamagedLog(name);
         for (String twin : List.of(name, name + COPY)) {
             byte[] content;
@@ -50,19 +58,26 @@ record Twins(Destination destination) {
         }
     }
 
-    void restoreCopy(String name, String requiredFolder) {
-        byte[] content = destination.read(name, 0, BYTES_MAX);
-        if (content != null) {
-            destination.putIfAbsent(name + COPY, content, requiredFolder);
-        }
+    <T> void restoreCopy(String name, String requiredFolder, Function<byte[], @Nullable T> decoder) {
+        byte[] sound = read(name, content -> decoder.apply(content) == null ? null : content);
+        destination.putIfAbsent(name + COPY, sound, requiredFolder);
     }
 
     /** What is wrong with this one name, if anything. */
     <T> @Nullable String faultOf(String twin, boolean required, Function<byte[], @Nullable T> decoder) {
-        byte[] content = destination.readExpected(twin, 0, BYTES_MAX);
-        if (content == null) {
-            return required ? twin + " is missing" : null;
+        try {
+            Downloads.checked(twin, () -> readSound(twin, required, decoder));
+            return null;
+        } catch (FileFault fault) {
+            return fault.getMessage();
         }
-        return decoder.apply(content) == null ? twin + " is damaged" : null;
+    }
+
+    private <T> byte @Nullable [] readSound(String twin, boolean required, Function<byte[], @Nullable T> decoder) {
+        byte[] content = destination.readExpected(twin, 0, BYTES_MAX);
+        if (content == null ? required : decoder.apply(content) == null) {
+            throw new FileFault(twin + (content == null ? " is missing" : " is damaged"));
+        }
+        return content;
     }
 }
