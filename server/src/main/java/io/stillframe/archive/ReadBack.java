@@ -1,5 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.format.Piece;
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
@@ -49,12 +52,11 @@ public final class ReadBack {
         public long check(long bytesWanted) {
             long bytes = 0;
             while (bytes < bytesWanted && !sectionsDone) {
-                Section section = catalog.nextSection();
-                sectionsDone = section == null;
-                if (section != null) {
-                    files.read(section, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX)
-                            .offerTo(this::take);
-                    bytes += section.logicalBytes();
+                Piece piece = catalog.nextStored();
+                sectionsDone = piece == null;
+                if (piece != null) {
+                    files.readWhole(piece, DataFiles.READ_AHEAD_BYTES_MAX).offerTo(this::take);
+                    bytes += requireNonNull(piece.section()).logicalBytes();
                 }
             }
             if (sectionsDone && inputs != null) {

@@ -273,7 +273,7 @@ final class Verifier {
     }
 
     private void checkSection(Manifest backup, Piece piece, Section section, Consumer<Version> onVersion) {
-        VersionSource source = files.of(backup).read(section, Span.ALL, DataFiles.READ_AHEAD_BYTES_MAX);
+        VersionSource source = files.of(backup).readWhole(piece, DataFiles.READ_AHEAD_BYTES_MAX);
         Key previous = piece.start().afterTimestamp() > 0 ? piece.start().key() : Key.EMPTY;
         List<RunningRestore> atStart = manifests.restoresAt(backup, backup.firstRestorable());
         long count = 0;

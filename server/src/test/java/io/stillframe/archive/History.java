@@ -1,5 +1,9 @@
 package io.stillframe.archive;
 
+import java.util.zip.CRC32C;
+import io.stillframe.archive.format.Section;
+import io.stillframe.mvcc.Pack;
+
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -127,6 +131,17 @@ public final class History {
         DataFileWriter file = archive.newFile(spec.id(), random);
         stretch(Positions.EDGE, Positions.EDGE, versions).accept(file);
         return archive.publish(spec, file.upload(), random);
+    }
+
+    /** The same, but its catalog has the checksum of other versions: those that were read for it. */
+    public static void backUpWrongly(Archive archive, BackupSpec spec, List<Version> read, List<Version> written) {
+        Random random = new Random(spec.asOf());
+        DataFileWriter file = archive.newFile(spec.id(), random);
+        stretch(Positions.EDGE, Positions.EDGE, written).accept(file);
+        CRC32C checksum = new CRC32C();
+        read.forEach(version -> checksum.update(Pack.of(version).encoded().toBytes()));
+        Section section = file.upload().getFirst().section();
+        archive.publish(spec, List.of(new Piece(Positions.EDGE, Positions.EDGE, section, checksum.getValue())), random);
     }
 
     public static List<String> prune(Archive archive, String clusterId, long keepFrom) {

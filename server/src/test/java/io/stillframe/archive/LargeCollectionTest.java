@@ -61,7 +61,8 @@ class LargeCollectionTest {
                         archive.liveKeys(chain, Span.ofPrefix(key(321_000))).hasNext())
                 .hasMessageContaining("/321000.data is missing");
 
-        assertThat(calls).hasValueLessThan(12);
+        // The missing file is asked for three times.
+        assertThat(calls).hasValueLessThan(14);
         assertThat(archive.slices(chain, Span.ALL, 1_000_000))
                 .hasSize(500)
                 .allMatch(slice -> slice.bytes() == 1_000_000);

@@ -553,25 +553,19 @@ class MergingScheduleTest extends ClusterFixture {
     }
 
     @Test
-    void aFullThatLacksAVersionIsNotProvedThoughItsKeyHasBeenOverwrittenSince() {
+    void noFullIsMergedFromAnIncrementalThatLacksAVersionThoughItsKeyHasBeenOverwrittenSince() {
         cluster.set("history.retention", "5s");
         cluster.set("replication.check-rate", "1MiB");
         schedule(Duration.ZERO);
         awaitBackup(BackupSummary::startsChain);
         long missed = cluster.await(() -> cluster.client.put(TestCluster.key(123), new byte[1]));
-        writeUntil(() -> Omissions.tryPlant(outside, clusterId, missed));
-        String wrong = awaitBackup(backup -> MergeId.isMerged(backup.id()) && backup.asOf() >= missed)
-                .id();
-
         cluster.write(List.of(TestCluster.key(123)), 200);
-        writeUntil(() -> exportedFulls() == 2 || outside.merges().proofs().isTrusted(wrong));
+        writeUntil(() -> Omissions.tryPlantInFile(outside, destination, clusterId, missed));
 
-        String reason = "whether the wrong full is proved";
-        KnownIssue.expectedToFail(
-                reason,
-                () -> assertThat(outside.merges().proofs().isTrusted(wrong))
-                        .as(reason)
-                        .isFalse());
+        writeUntil(() -> exportedFulls() == 2);
+
+        assertThat(outside.list()).noneMatch(backup -> MergeId.isMerged(backup.id()) && backup.asOf() >= missed);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("does not hold the versions"));
     }
 
     private void schedule(Duration keep) {

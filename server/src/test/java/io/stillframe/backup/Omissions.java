@@ -1,5 +1,8 @@
 package io.stillframe.backup;
 
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.Layout;
+
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.format.BackupSpec;
@@ -16,6 +19,31 @@ final class Omissions {
 
     /** Replaces the incremental that has the version at this timestamp by one without it. False while a round has it, or none does. */
     static boolean tryPlant(Archive archive, String clusterId, long timestamp) {
+        return tryReplace(archive, clusterId, timestamp, (backup, spec, versions) -> {
+            History.backUpExactly(archive, spec, without(timestamp, versions));
+            archive.deletions().delete(Set.of(backup.id()), Long.MAX_VALUE, Runnable::run);
+        });
+    }
+
+    /** The same for an export that read the version, and had it confirmed, but lost it on the way to its file. */
+    static boolean tryPlantInFile(Archive archive, MemoryDestination files, String clusterId, long timestamp) {
+        return tryReplace(archive, clusterId, timestamp, (backup, spec, versions) -> {
+            History.backUpWrongly(archive, spec, versions, without(timestamp, versions));
+            files.files().keySet().removeIf(name -> name.startsWith(Layout.folderOf(backup.id()) + "/")
+                    || name.equals(Layout.manifestOf(backup.id())));
+            archive.reindex();
+        });
+    }
+
+    private interface Replacer {
+        void replace(BackupSummary backup, BackupSpec replacement, List<Version> versions);
+    }
+
+    private static List<Version> without(long timestamp, List<Version> versions) {
+        return versions.stream().filter(version -> version.timestamp() != timestamp).toList();
+    }
+
+    private static boolean tryReplace(Archive archive, String clusterId, long timestamp, Replacer replacer) {
         List<BackupSummary> holders = archive.list().stream()
                 .filter(backup -> backup.clusterId().equals(clusterId)
                         && !backup.startsChain()
@@ -28,9 +56,8 @@ final class Omissions {
         for (BackupSummary backup : holders) {
             List<Version> versions = new ArrayList<>();
             archive.dump(backup.id()).forEachRemaining(versions::add);
-            versions.removeIf(version -> version.timestamp() == timestamp);
-            History.backUpExactly(
-                    archive,
+            replacer.replace(
+                    backup,
                     new BackupSpec(
                             backup.id() + "-planted",
                             clusterId,
@@ -39,7 +66,6 @@ final class Omissions {
                             backup.asOf(),
                             List.of()),
                     versions);
-            archive.deletions().delete(Set.of(backup.id()), Long.MAX_VALUE, Runnable::run);
         }
         return true;
     }

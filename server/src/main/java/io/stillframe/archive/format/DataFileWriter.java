@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import java.util.Objects;
+
 import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.archive.destination.Destination;
@@ -29,6 +31,7 @@ public final class DataFileWriter {
     private Cursor lastAdded = Positions.EDGE;
     private long storedBytes;
     private boolean uploading;
+    private boolean spoilt;
 
     DataFileWriter(Destination destination, String name, @Nullable EncryptionKey key) {
         this.storer = new FileStorer(destination, key == null);
@@ -53,10 +56,16 @@ public final class DataFileWriter {
 
     /** Says that the versions added since the last piece are all that lie between the cursors. */
     public void endPiece(Cursor start, Cursor end) {
-        Piece piece = new Piece(start, end, section == null ? null : section.finish());
+        Piece piece = section == null ? new Piece(start, end, null) : new Piece(start, end, section.finish(), section.checksum());
         check(section == null || (piece.covers(firstAdded) && piece.covers(lastAdded)), "a piece holds its versions");
         pieces.add(piece);
         section = null;
+    }
+
+    /** The same for versions that should have this {@link Piece#checksum}. If they do not, the file is never stored. */
+    public void endPiece(Cursor start, Cursor end, long checksum) {
+        endPiece(start, end);
+        spoilt |= Objects.requireNonNullElse(pieces.getLast().checksum(), 0L) != checksum;
     }
 
     /** About how much memory the file holds. */
@@ -76,6 +85,9 @@ public final class DataFileWriter {
     /** Makes the pieces durable, and returns them in the order given. After a failure it may be called again. */
     public List<Piece> upload(UploadLimits limits) {
         check(section == null, "every version belongs to a piece");
+        if (spoilt) {
+            throw new IllegalStateException(name + " would not hold the versions that were read for it");
+        }
         uploading = true;
         if (storedBytes > 0) {
             storer.store(name, parts, limits);
@@ -90,7 +102,7 @@ public final class DataFileWriter {
 
     private Piece withFileSize(Piece piece) {
         Section stored = piece.section();
-        return stored == null ? piece : new Piece(piece.start(), piece.end(), stored.inFileOf(storedBytes));
+        return stored == null ? piece : new Piece(piece.start(), piece.end(), stored.inFileOf(storedBytes), piece.checksum());
     }
 
     private void append(byte[] part) {

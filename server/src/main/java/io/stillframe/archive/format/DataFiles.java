@@ -45,6 +45,7 @@ public final class DataFiles {
     private final Cache<Section, SectionIndex> indexes;
     private final AtomicLong bytesRead;
     private final Executor fetcher;
+    private final boolean checksWholePieces;
 
     /** Writes, and reads what was written, with the given key. */
     public DataFiles(Destination destination, Keyring keys) {
@@ -52,6 +53,7 @@ public final class DataFiles {
         this.keys = keys;
         key = keys.given();
         access = (_, stored) -> stored;
+        checksWholePieces = false;
         bytesRead = new AtomicLong();
         fetcher = new BoundedExecutor(task -> destination.concurrentReads().execute(task), FETCHES_MAX);
         indexes = Caffeine.newBuilder()
@@ -61,7 +63,8 @@ public final class DataFiles {
                 .build();
     }
 
-    private DataFiles(DataFiles shared, @Nullable EncryptionKey key, BiFunction<Section, FileBytes, FileBytes> access) {
+    private DataFiles(DataFiles shared, @Nullable EncryptionKey key, BiFunction<Section, FileBytes, FileBytes> access, boolean checksWholePieces) {
+        this.checksWholePieces = checksWholePieces;
         this.key = key;
         this.access = access;
         destination = shared.destination;
@@ -82,7 +85,7 @@ public final class DataFiles {
 
     /** The same files under one backup's key, which may be an earlier one. */
     public DataFiles of(Manifest backup) {
-        return new DataFiles(this, keys.keyOf(backup), access);
+        return new DataFiles(this, keys.keyOf(backup), access, checksWholePieces);
     }
 
     /** For checking that the backup is whole. They remember no index, which would hide later damage. */
@@ -92,7 +95,15 @@ public final class DataFiles {
 
     /** The same files, with every read of a section going through what the function makes of its file. */
     public DataFiles through(BiFunction<Section, FileBytes, FileBytes> wrap) {
-        return new DataFiles(this, key, wrap);
+        return new DataFiles(this, key, wrap, checksWholePieces);
+    }
+
+    /**
+     * The same files, where the reader of a span also checks the whole of a piece that begins in it and reaches beyond. So
+     * readers that share the keyspace compare every piece with its checksum.
+     */
+    public DataFiles checkingWholePieces() {
+        return new DataFiles(this, key, access, true);
     }
 
     /** Every attempt gets a new name, so a node that wakes up late cannot overwrite a file that is in use. */
@@ -117,15 +128,25 @@ public final class DataFiles {
         return open(section, index -> index.blocksOf(span), span, readAheadBytes, wholeBytesMax(readAheadBytes));
     }
 
-    /** The same for a piece's section, which also takes one request if the span needs all of it and it can be read ahead. */
+    /**
+     * The same for a piece's section, which also takes one request if the span needs all of it and it can be read ahead. A
+     * reading of all its blocks is compared with the piece's checksum.
+     */
     SectionReader read(Piece piece, Span span, int readAheadBytes) {
+        Section section = Objects.requireNonNull(piece.section());
         int wholeBytesMax = Math.max(piece.isWithin(span) ? readAheadBytes : 0, wholeBytesMax(readAheadBytes));
-        return open(
-                Objects.requireNonNull(piece.section()),
-                index -> index.blocksOf(span),
-                span,
-                readAheadBytes,
-                wholeBytesMax);
+        SectionReader reader = open(section, index -> index.blocksOf(span), span, readAheadBytes, wholeBytesMax);
+        if (reader.hasAllBlocksOf(section)) {
+            reader.expect(piece.checksum());
+        } else if (checksWholePieces && piece.checksum() != null && span.contains(piece.start().key())) {
+            readWhole(piece, readAheadBytes).offerTo(_ -> true);
+        }
+        return reader;
+    }
+
+    /** All of a piece's versions. It fails before their end unless they have its checksum. */
+    public VersionSource readWhole(Piece piece, int readAheadBytes) {
+        return read(piece, Span.ALL, readAheadBytes);
     }
 
     /** A catalog's entries from the span's start, up to the first beyond its end at least. */
@@ -155,7 +176,7 @@ public final class DataFiles {
             int wholeBytesMax) {
         boolean whole = section.offset() >= 0 && section.storedBytes() > 0 && section.storedBytes() <= wholeBytesMax;
         FileBytes file = stored(section);
-        Opened opened = whole ? checked(section, file, from -> readWhole(section, from)) : new Opened(index(section), null);
+        Opened opened = whole ? checked(section, file, from -> fetchWhole(section, from)) : new Opened(index(section), null);
         SectionIndex index = opened.index();
         byte[] held = opened.held();
         BlockCodec codec = new BlockCodec(section.file(), key, index.footer().salt());
@@ -164,7 +185,7 @@ public final class DataFiles {
         return held == null ? reader : reader.having(held, section.offset());
     }
 
-    private Opened readWhole(Section section, FileBytes file) {
+    private Opened fetchWhole(Section section, FileBytes file) {
         byte[] held = file.read(section.offset(), (int) section.storedBytes() + section.bytesBeyond());
         if (held == null) {
             throw ArchiveException.missing(section.file());

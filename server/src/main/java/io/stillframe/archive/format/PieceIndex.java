@@ -66,6 +66,10 @@ public final class PieceIndex {
         value.writeBoolean(piece.section() != null);
         if (piece.section() != null) {
             piece.section().writeTo(value);
+            if (piece.checksum() != null) {
+                // Last, where earlier releases do not look.
+                value.writeVarint(piece.checksum());
+            }
         }
         Cursor end = piece.endsOpen() ? Cursor.at(LAST) : piece.end();
         return new Version(end.key(), end.afterTimestamp(), value.toBytes());
@@ -110,7 +114,8 @@ public final class PieceIndex {
             ByteReader in = new ByteReader(entry.value() == null ? new byte[0] : entry.value());
             Cursor start = new Cursor(in.readKey(), in.readLong());
             Cursor end = entry.key().equals(LAST) ? Positions.EDGE : Positions.justAfter(entry);
-            return new Piece(start, end, in.readBoolean() ? owned(Section.readFrom(in), backupId) : null);
+            Section section = in.readBoolean() ? owned(Section.readFrom(in), backupId) : null;
+            return new Piece(start, end, section, in.hasMore() ? in.readVarint() : null);
         } catch (StillframeException e) {
             throw ArchiveException.damaged(file, "an entry is malformed");
         }

@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import java.util.zip.CRC32C;
+
 import io.stillframe.archive.destination.Downloads;
 
 import io.stillframe.archive.destination.ArchiveException;
@@ -34,6 +36,8 @@ final class SectionReader implements VersionSource {
 
     private @Nullable VersionView upcoming;
     private boolean peeked;
+    private final CRC32C checksum = new CRC32C();
+    private @Nullable Long checksumOfAll;
     private byte[] fetched = NOTHING;
     private long fetchedOffset;
     private int nextBlock;
@@ -59,6 +63,15 @@ final class SectionReader implements VersionSource {
         fetched = bytes;
         fetchedOffset = offset;
         return this;
+    }
+
+    boolean hasAllBlocksOf(Section section) {
+        return blocks.stream().mapToLong(Block::storedBytes).sum() == section.storedBytes() - section.tailBytes();
+    }
+
+    /** Has it refuse its last block unless all its blocks together have this {@link Piece#checksum}. */
+    void expect(@Nullable Long ofAll) {
+        checksumOfAll = ofAll;
     }
 
     /**
@@ -193,6 +206,7 @@ final class SectionReader implements VersionSource {
                 name,
                 () -> unpack(entry, fetched, at),
                 () -> unpack(entry, read(file.uncached(), entry.offset(), entry.storedBytes()), 0));
+        addToChecksum(entry);
         fetched = at + entry.storedBytes() == fetched.length ? NOTHING : fetched;
         unread = new ByteReader(raw, entry.rawBytes());
         decode();
@@ -207,6 +221,16 @@ final class SectionReader implements VersionSource {
         }
         codec.unpack(stored, at, block.storedBytes(), block.offset(), raw, block.rawBytes());
         return raw;
+    }
+
+    private void addToChecksum(Block block) {
+        if (checksumOfAll != null) {
+            checksum.update(raw, 0, block.rawBytes());
+            if (nextBlock == blocks.size() && checksum.getValue() != checksumOfAll) {
+                throw ArchiveException.refused(name + " does not hold the versions that were read for it, though it"
+                        + " is as it was written. Use another backup, and take a full one");
+            }
+        }
     }
 
     private int endOfFetchFrom(int first) {

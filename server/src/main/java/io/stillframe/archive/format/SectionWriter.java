@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import java.util.zip.CRC32C;
+
 import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.mvcc.Cursor;
@@ -22,6 +24,7 @@ final class SectionWriter {
     private final byte[] salt = new byte[Footer.SALT_BYTES];
     private final BlockCodec codec;
     private final ByteWriter index = new ByteWriter(256);
+    private final CRC32C checksum = new CRC32C();
     private ByteWriter block = new ByteWriter(1024);
     private Key blockFirstKey = Key.EMPTY;
     private Cursor position = Positions.EDGE;
@@ -79,10 +82,16 @@ final class SectionWriter {
                 file, end, offset, end - offset, tail.length, Digests.sha256Hex(tail), versions, logicalBytes);
     }
 
+    /** See {@link Piece#checksum}. Ask once it is finished. */
+    long checksum() {
+        return checksum.getValue();
+    }
+
     private void endBlock() {
         if (block.size() == 0) {
             return;
         }
+        checksum.update(block.array(), 0, block.size());
         byte[] stored = codec.pack(block.array(), block.size(), end);
         check(Math.max(block.size(), stored.length) <= Block.BYTES_MAX, "a block can be read back");
         new Block(end, stored.length, block.size(), Digests.crc32c(stored), blockFirstKey).writeTo(index);

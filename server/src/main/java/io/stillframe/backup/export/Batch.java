@@ -37,6 +37,9 @@ final class Batch implements AutoCloseable {
     /** What the latest run of consecutive pages covers. */
     private @Nullable Extent open;
 
+    /** What another replica confirms of that. Null if some of its versions are left out. */
+    private @Nullable PageChecksum ofOpen = PageChecksum.EMPTY;
+
     private int extents;
     private boolean withinPage;
     private CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
@@ -64,6 +67,8 @@ final class Batch implements AutoCloseable {
         pack.forEach(version -> {
             if (!Version.hasExpired(version.expires(), expiredBy)) {
                 keep(Pack.of(version));
+            } else {
+                ofOpen = null;
             }
         });
     }
@@ -79,11 +84,12 @@ final class Batch implements AutoCloseable {
     }
 
     /** The packs since the last page hold every selected version of the extent. */
-    void endPage(Extent extent, long scannedBytes) {
+    void endPage(Extent extent, PageChecksum read, long scannedBytes) {
         if (!withinPage) {
             beginPage(extent.start());
         }
         withinPage = false;
+        ofOpen = ofOpen == null ? null : ofOpen.followedBy(read);
         extents += open == null ? 1 : 0;
         open = open == null ? extent : open.withEnd(extent.end());
         totals = totals.plus(new Totals(0, 0, scannedBytes, 0));
@@ -147,7 +153,8 @@ final class Batch implements AutoCloseable {
 
     private void endExtent() {
         if (open != null) {
-            sink.endExtent(open);
+            sink.endExtent(open, ofOpen);
+            ofOpen = PageChecksum.EMPTY;
             open = null;
         }
     }

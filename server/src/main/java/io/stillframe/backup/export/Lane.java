@@ -181,7 +181,7 @@ final class Lane {
         Extent rest = resume != null && from.endsAfter(resume) ? from.withStart(resume) : null;
         Key middle = halve && rest != null ? node.data().middleKey(rest.span()) : null;
         Done done = new Done(rest == null ? from : from.withEnd(rest.start()), checksum.build(), read.scannedBytes());
-        into.endPage(done.extent(), read.scannedBytes());
+        into.endPage(done.extent(), done.checksum(), read.scannedBytes());
         return new Rest(rest, middle, done);
     }
 

@@ -1,5 +1,7 @@
 package io.stillframe.backup.export;
 
+import org.jspecify.annotations.Nullable;
+
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.Fingerprint;
@@ -15,8 +17,8 @@ import java.util.List;
 interface Sink {
     void add(Pack pack);
 
-    /** The versions added since the last call are all of this extent's. */
-    void endExtent(Extent extent);
+    /** The versions added since the last call are all of this extent's, and should have the checksum, if one is given. */
+    void endExtent(Extent extent, @Nullable PageChecksum read);
 
     /** About how much memory it holds. */
     long bytes();
@@ -37,8 +39,12 @@ interface Sink {
         }
 
         @Override
-        public void endExtent(Extent extent) {
-            writer.endPiece(extent.start(), extent.end());
+        public void endExtent(Extent extent, @Nullable PageChecksum read) {
+            if (read == null) {
+                writer.endPiece(extent.start(), extent.end());
+            } else {
+                writer.endPiece(extent.start(), extent.end(), read.crc());
+            }
         }
 
         @Override
@@ -77,7 +83,7 @@ interface Sink {
         }
 
         @Override
-        public void endExtent(Extent extent) {
+        public void endExtent(Extent extent, @Nullable PageChecksum read) {
             extents.add(extent);
         }
 

@@ -6,6 +6,7 @@
  *       holds nothing of a range's while it waits, so it cannot hold up a write or a split.
  *   <li>Work and cursors are keys, never range ids. A split, a merge or a move changes only who reads the next page.
  *   <li>A second replica confirms each page of a backup. {@code docs/guarantees.md} gives the exceptions.
+ *       The checksum that it confirms must be that of the file's versions, and stays in the catalog.
  *   <li>A batch reserves all its memory before its first page. Uploads hold no slot, and a hung destination holds a
  *       fixed amount of memory however often jobs try again.
  *   <li>Only durable results are reported.
