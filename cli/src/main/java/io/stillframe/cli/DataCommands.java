@@ -52,11 +52,16 @@ final class DataCommands {
 
         @Override
         void read(Archive archive, Chain chain) throws IOException {
-            Iterator<Version> found = archive.scan(chain, new Span(key, key.next()));
+            Iterator<Version> found = archive.scan(chain, span());
             if (!found.hasNext()) {
                 throw new Failure("the key " + key + " has no value as of " + Timestamps.format(chain.asOf()) + ".");
             }
             print(found.next());
+        }
+
+        @Override
+        Span span() {
+            return new Span(key, key.next());
         }
 
         private void print(Version version) throws IOException {

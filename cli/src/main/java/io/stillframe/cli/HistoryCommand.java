@@ -59,6 +59,11 @@ final class HistoryCommand extends ReadCommand {
         print(chain.asOf(), action -> archive.forEachVersion(chain, key, action));
     }
 
+    @Override
+    Span span() {
+        return new Span(key, key.next());
+    }
+
     private Response.Rows readPage(AsyncClient client, long after, long newest) {
         return (Response.Rows) Futures.await(client.send(Request.Scan.versionsOf(key, after, newest, PAGE_VERSIONS)));
     }

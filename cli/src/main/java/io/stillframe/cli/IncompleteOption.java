@@ -7,6 +7,6 @@ final class IncompleteOption {
     @Option(
             names = "--accept-incomplete",
             description =
-                    "Use a moment that may lack keys or changes: one inside the window of a range repair, or in a backup by version 0.4.0.")
+                    "Use a moment that may lack keys or changes: one inside the window of a range repair, or in a backup that is noted as damaged or is by version 0.4.0.")
     boolean accepted;
 }

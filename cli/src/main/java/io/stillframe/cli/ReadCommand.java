@@ -1,5 +1,7 @@
 package io.stillframe.cli;
 
+import io.stillframe.protocol.Span;
+
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.client.AsyncClient;
@@ -34,6 +36,9 @@ abstract class ReadCommand extends ClusterAction {
 
     abstract void read(Archive archive, Chain chain) throws IOException;
 
+    /** The keys that it may read. */
+    abstract Span span();
+
     /** Refuses bad arguments before anything is opened. */
     abstract void checkUsage();
 
@@ -45,7 +50,7 @@ abstract class ReadCommand extends ClusterAction {
                 Long timestamp = asOf == null ? null : asOf.timestampIn(archive, clusterId);
                 read(
                         archive,
-                        archive.state(timestamp, clusterId, incomplete.accepted).chain());
+                        archive.states().toRead(timestamp, clusterId, span(), incomplete.accepted).chain());
             }
         } else if (keyFile.file != null || clusterId != null || incomplete.accepted) {
             throw badUsage(

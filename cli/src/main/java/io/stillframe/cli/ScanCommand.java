@@ -92,7 +92,8 @@ final class ScanCommand extends ReadCommand {
         return reverse ? Direction.REVERSE : Direction.FORWARD;
     }
 
-    private Span span() {
+    @Override
+    Span span() {
         return new Span(start, end).intersect(Span.ofPrefix(prefix));
     }
 

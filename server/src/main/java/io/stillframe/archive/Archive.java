@@ -57,9 +57,7 @@ public final class Archive implements AutoCloseable {
     private final DataFiles files;
     private final Holds holds;
     private final Inventory inventory;
-    private final Chooser chooser;
-    private final BeyondTheLog beyondTheLog;
-    private final Chooser furthestChooser;
+    private final Judge judge;
     private final Eraser eraser;
     private final Ownership ownership;
     private final Deletions deletions;
@@ -81,10 +79,8 @@ public final class Archive implements AutoCloseable {
         manifests = new Manifests(destination, keys);
         files = new DataFiles(destination, keys);
         holds = new Holds(destination);
-        inventory = new Inventory(log, manifests, new Importer(destination, log, identities, manifests, keys));
-        chooser = new Chooser(inventory, manifests, keys, new CatalogNames(destination));
-        beyondTheLog = new BeyondTheLog(destination, inventory);
-        furthestChooser = new Chooser(beyondTheLog, manifests, keys, chooser.catalogNames());
+        inventory = new Inventory(log, manifests, new Importer(destination, log, identities, manifests, keys), new CatalogNames(destination));
+        judge = new Judge(inventory);
         eraser = new Eraser(destination, inventory, manifests, files);
         ownership = new Ownership(identities, keys, inventory, eraser, upgraded);
         deletions = new Deletions(this, destination, keys, inventory, files, holds, eraser);
@@ -110,7 +106,7 @@ public final class Archive implements AutoCloseable {
     }
 
     public Lineage lineage() {
-        return new Lineage(this, keys, furthestChooser, files);
+        return new Lineage(this, keys, judge.lookingFurther(null), files);
     }
 
     public Merges merges() {
@@ -126,7 +122,11 @@ public final class Archive implements AutoCloseable {
     }
 
     public Follower follower() {
-        return new Follower(this, keys, inventory, chooser, furthestChooser, files, sharedReads);
+        return new Follower(this, judge, files, sharedReads);
+    }
+
+    public States states() {
+        return new States(this, judge, files);
     }
 
     public Deletions deletions() {
@@ -192,15 +192,15 @@ public final class Archive implements AutoCloseable {
         return freshView(Scope.ALL).contents();
     }
 
-    /** The same, less those that {@link #verify} has found damaged. */
-    public Contents verifiedContents() {
+    /** Every listed backup with its standing, and what can be restored. */
+    public View view() {
         manifests.forget();
-        return withConfirmedPast(notes().contents(), 0);
+        return inventory.view(Scope.ALL, notes().read().badManifests());
     }
 
     /** The ids of the complete backups that are later than all in the log. */
     public List<String> beyondTheLog() {
-        return beyondTheLog.ids();
+        return new BeyondTheLog(destination, inventory).ids();
     }
 
     /** The complete backups, without those that are known to be damaged, by rising {@code asOf}. */
@@ -242,25 +242,21 @@ public final class Archive implements AutoCloseable {
      */
     public Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
         manifests.forget();
-        return chooserFor(asOf, clusterId).at(Scope.ALL, asOf, clusterId, false).chain();
+        return judge.reaching(asOf, clusterId).require(Scope.ALL, view -> view.shortest(asOf, clusterId, false)).chain();
     }
 
     /** A state that may be given to a user. {@code mayLackKeys} only if that was accepted. */
     public record State(Chain chain, boolean mayLackKeys) {}
 
-    /** As {@link #chain(Long, String)}, but it refuses a state that earlier releases may have saved wrongly. */
+    /** {@link States#toRead} for all keys. */
     public State state(@Nullable Long asOf, @Nullable String clusterId, boolean acceptsIncomplete) {
-        Chooser among = chooserFor(asOf, clusterId);
-        manifests.forget();
-        Chooser.Chosen shortest = among.at(Scope.ALL, asOf, clusterId, false);
-        DamageNotes notes = notes();
-        return state(notes.avoidLostWrites(notes.avoid(shortest, among), among), acceptsIncomplete);
+        return states().toRead(asOf, clusterId, Span.ALL, acceptsIncomplete);
     }
 
-    /** Refuses the newest state if a later time is known to have been saved here, unless its backups may have been deleted. */
+    /** Refuses the newest state if a later time is known to have been saved here, unless its deletion is on record. */
     public void requireNoneLost(Chain newest, long savedThrough) {
         if (newest.asOf() < savedThrough
-                && inventory.log().hasStayedNewest(newest.route().backups().getLast())) {
+                && notes().givenUpThrough(newest.backups().getFirst().clusterId()) < savedThrough) {
             throw ArchiveException.refused("the collection has lost its newest backups, which reached "
                     + RestorableTimes.describe(savedThrough)
                     + ". Check that the right share is mounted, or replace them"
@@ -268,53 +264,14 @@ public final class Archive implements AutoCloseable {
         }
     }
 
-    /** One that a new backup may be built on. */
-    State listedState(@Nullable Long asOf, @Nullable String clusterId) {
-        manifests.forget();
-        Chooser.Chosen shortest = chooser.at(Scope.ALL, asOf, clusterId, false);
-        return state(notes().avoidLostWrites(shortest, chooser), true);
-    }
-
     /** Notes that these backups may hold writes which their cluster has lost. Says whether it could. */
     public boolean noteLostWrites(Set<String> ids) {
         return ids.isEmpty() || notes().noteLostWrites(ids);
     }
 
-    private Chooser chooserFor(@Nullable Long asOf, @Nullable String clusterId) {
-        BeyondTheLog beyond = new BeyondTheLog(destination, inventory, clusterId);
-        return asOf == null || asOf > beyond.endOfLog()
-                ? new Chooser(beyond, manifests, keys, chooser.catalogNames())
-                : chooser;
-    }
-
-    private State state(Chooser.Chosen chosen, boolean acceptsIncomplete) {
-        Chain chain = chosen.chain();
-        RestorableTimes timeline = new RestorableTimes(
-                withConfirmedPast(chosen.contents(), chain.asOf()).backups());
-        IncompleteBackups incomplete = new IncompleteBackups(timeline);
-        if (!acceptsIncomplete) {
-            incomplete.requireNoneIn(chain);
-            LostMoments.requireNoneAt(chain, keys);
-        }
-        if (timeline.isUnproven(chain.route()) && !liveKeys(chain, Span.ALL).hasNext()) {
-            throw ProvenPast.refusalOfEmpty(chain.route());
-        }
-        return new State(chain, incomplete.firstIn(chain).isPresent());
-    }
-
-    private Contents withConfirmedPast(Contents listed, long earliest) {
-        return ProvenPast.confirmed(listed, earliest, full -> {
-            try {
-                return !manifests.get(full.id()).formed();
-            } catch (ArchiveException unreadable) {
-                return true;
-            }
-        });
-    }
-
     /** Opens a chain that was chosen earlier, whatever has been added to the collection since. */
     public Chain chain(List<String> ids, long asOf) {
-        return chooser.reopen(ids, backups -> new RestorableTimes(backups).at(asOf, keys));
+        return judge.reopen(ids, backups -> new RestorableTimes(backups).at(asOf, keys));
     }
 
     /** The newest that the chain has saved, if any. */
@@ -357,7 +314,7 @@ public final class Archive implements AutoCloseable {
                 readAheadBytes);
     }
 
-    private VersionSource liveKeys(DataFiles source, Chain chain, Span span, long readAheadBytes) {
+    VersionSource liveKeys(DataFiles source, Chain chain, Span span, long readAheadBytes) {
         return new LiveKeys(
                 source,
                 chain,
@@ -465,8 +422,12 @@ public final class Archive implements AutoCloseable {
         return manifests.summaryOf(backup);
     }
 
+    DataFiles files() {
+        return files;
+    }
+
     DamageNotes notes() {
-        return new DamageNotes(destination, inventory);
+        return inventory.notes();
     }
 
     Checks checks() {

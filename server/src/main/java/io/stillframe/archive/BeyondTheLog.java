@@ -26,13 +26,12 @@ import org.jspecify.annotations.Nullable;
 record BeyondTheLog(
         Destination destination,
         Inventory inventory,
-        @Nullable String clusterId) implements Views {
+        @Nullable String clusterId) {
     BeyondTheLog(Destination destination, Inventory inventory) {
         this(destination, inventory, null);
     }
 
-    @Override
-    public View view(Scope scope, Set<String> ids) {
+    View view(Scope scope, Set<String> ids) {
         View first = inventory.view(scope, ids);
         long from = searchStart(endOf(first.snapshot()));
         List<String> names = namesFrom(from);
@@ -53,8 +52,7 @@ record BeyondTheLog(
         if (listed.snapshot().source() != Source.LOG) {
             return listed;
         }
-        Contents all = listed.contents().plus(laterThan(listed.snapshot(), names));
-        return new View(listed.snapshot(), all, listed.since(), listed.hidden());
+        return listed.plusUnlisted(laterThan(listed.snapshot(), names));
     }
 
     /** The time of the newest listed backup, or 0. */
@@ -64,7 +62,7 @@ record BeyondTheLog(
 
     /** Leaves out those that have been listed while it looked. */
     List<String> ids() {
-        View view = view(Scope.ALL);
+        View view = view(Scope.ALL, Set.of());
         Set<String> listed = view.snapshot().ids();
         listed.addAll(inventory.snapshot(Scope.since(endOf(view.snapshot()))).ids());
         return view.contents().backups().stream()
@@ -75,12 +73,11 @@ record BeyondTheLog(
 
     /** Refuses a deletion that would cut off a backup which the log lacks. */
     void requireNoneNeeds(Set<String> going) {
-        View view = view(Scope.ALL);
-        Set<String> listed = view.snapshot().ids();
-        RestorableTimes before = view.possiblySound();
+        View view = view(Scope.ALL, Set.of());
+        RestorableTimes before = view.fitFor(Purpose.KEEPING);
         RestorableTimes after = before.without(going);
         for (BackupSummary backup : before.all()) {
-            if (!listed.contains(backup.id()) && before.reaches(backup) && !after.reaches(backup)) {
+            if (view.has(backup, Standing.UNLISTED) && before.reaches(backup) && !after.reaches(backup)) {
                 throw ArchiveException.refused("nothing was deleted, because backup " + backup.id()
                         + " could no longer be restored. The log lacks that one. Unless it is just being completed,"
                         + " run `backup reindex`, and then name it too");

@@ -76,7 +76,7 @@ final class Checks {
                         chain -> archive.fingerprint(chain, Span.ALL, executor),
                         this::expiredDuringRollbacks,
                         backups,
-                        archive.notes().lostWrites(),
+                        archive.notes().read().lost(),
                         keys));
     }
 

@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import java.util.function.Function;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
@@ -22,52 +24,27 @@ import org.jspecify.annotations.Nullable;
  * @param damaged what is wrong with each manifest that was tried and cannot be read, by its backup's id
  * @param unreadable the ids of those that the store failed to read, and that may be sound
  * @param damagedLog what is wrong with the log, if the manifests had to stand in for it
- * @param neverWas the periods, with both ends, that only lost writes lead to, if the notes were read
  */
 public record Contents(
         List<BackupSummary> backups,
         NavigableMap<String, String> damaged,
         Set<String> unreadable,
-        @Nullable String damagedLog,
-        List<Period> neverWas) {
+        @Nullable String damagedLog) {
     private static final String MAY_BE_DAMAGED = "the newest backup may be one that cannot be read. ";
 
     public Contents(List<BackupSummary> backups, NavigableMap<String, String> damaged, Set<String> unreadable) {
         this(backups, damaged, unreadable, null);
     }
 
-    Contents(
-            List<BackupSummary> backups,
-            NavigableMap<String, String> damaged,
-            Set<String> unreadable,
-            @Nullable String damagedLog) {
-        this(backups, damaged, unreadable, damagedLog, List.of());
-    }
-
     /** The periods, with both ends, in which every moment can be restored. */
     public List<Period> restorable() {
-        return new RestorableTimes(backups, neverWas).restorable();
-    }
-
-    /** The periods, with both ends, of which only those moments can be restored that have keys. See {@link ProvenPast}. */
-    public List<Period> unproven() {
-        return new RestorableTimes(backups, neverWas).unproven();
-    }
-
-    /** Tells which of the backups version 0.4.0 may have written. */
-    public IncompleteBackups incomplete() {
-        return new IncompleteBackups(new RestorableTimes(backups));
+        return new RestorableTimes(backups).restorable();
     }
 
     /** What an operator should mend. */
     public List<String> warnings() {
         return Stream.concat(Stream.ofNullable(damagedLog), damaged.values().stream())
                 .toList();
-    }
-
-    /** The backups that hold nothing, since another shows that their cluster had yet to be restored. */
-    public List<BackupSummary> beforeRecovery() {
-        return new RestorableTimes(backups).beforeRecovery();
     }
 
     /** The time of the cluster's newest backup, or 0. */
@@ -99,7 +76,8 @@ public record Contents(
             @Nullable Long asOf,
             @Nullable String clusterId,
             Keyring keys,
-            BiPredicate<String, BackupSummary> mayBeLater) {
+            BiPredicate<String, BackupSummary> mayBeLater,
+            Function<Route, String> advice) {
         RestorableTimes timeline = new RestorableTimes(backups);
         Route chain;
         try {
@@ -111,8 +89,7 @@ public record Contents(
         if (asOf == null) {
             damagedAfter(chain.backups().getLast(), mayBeLater).ifPresent(id -> {
                 throw besides(
-                        MAY_BE_DAMAGED + "Choose a time with --as-of, such as " + chain.asOf()
-                                + ", the newest of the others. ",
+                        MAY_BE_DAMAGED + advice.apply(chain) + ". ",
                         id);
             });
         }

@@ -30,13 +30,13 @@ public final class Coverage {
     /** The backup that an incremental made by hand follows: the cluster's one with the highest {@code asOf}. */
     public BackupSummary parentForIncremental(String clusterId) {
         View view = archive.freshView(archive.chainsFrom(clusterId, Long.MAX_VALUE));
-        List<BackupSummary> own = new RestorableTimes(view.contents().backups()).backupsOf(clusterId);
+        List<BackupSummary> own = view.fitFor(Purpose.READING).backupsOf(clusterId);
         if (!own.isEmpty() && own.stream().map(BackupSummary::id).allMatch(view.leaving()::contains)) {
             throw ArchiveException.refused("the cluster's backups in this collection are being deleted, so take a full"
                     + " backup first. If `backup delete` was interrupted, repeat it to finish");
         }
         BackupSummary parent = new Parents(view.dependable(), keys, 0).newest(clusterId);
-        if (newestWithout(archive.notes().unusable(), clusterId, parent.asOf()) < parent.asOf()) {
+        if (newestFitFor(Purpose.VOUCHING.tolerating(Standing.HOLDS_LOST_WRITES), clusterId, parent.asOf()) < parent.asOf()) {
             throw ArchiveException.refused("this incremental could not be restored, since it would build on a backup"
                     + " that is noted as damaged. Take a full backup first, or mend that one and verify it again");
         }
@@ -63,18 +63,19 @@ public final class Coverage {
 
     /** The newest moment, up to this covered one, that needs no backup which is noted for damage or lost writes; or 0. */
     public long newestSound(String clusterId, long covered) {
-        Set<String> noted = new HashSet<>(archive.notes().unusable());
-        noted.addAll(archive.notes().lostWrites().all());
-        return newestWithout(noted, clusterId, covered);
+        return newestFitFor(Purpose.VOUCHING, clusterId, covered);
     }
 
-    private long newestWithout(Set<String> noted, String clusterId, long covered) {
+    /** As a rule nothing is noted, and then the log need not be read. */
+    private long newestFitFor(Purpose purpose, String clusterId, long covered) {
+        DamageNotes.Noted notes = inventory.notes().read();
+        Set<String> noted = notes.lost().all();
+        noted.addAll(notes.badData());
         return noted.isEmpty()
                 ? covered
                 : inventory
                         .view(archive.chainsFrom(clusterId, covered).past(noted))
-                        .dependable()
-                        .without(noted)
+                        .fitFor(purpose)
                         .line(clusterId, keys.encrypts())
                         .covered()
                         .lastBy(covered)
@@ -106,10 +107,7 @@ public final class Coverage {
 
     /** Whether the cluster has a chain to the time that this key can extend. It reads its newest manifests anew. */
     public boolean covers(String clusterId, long timestamp) {
-        Supplier<@Nullable Route> search = () -> new RestorableTimes(inventory
-                        .view(archive.chainsFrom(clusterId, timestamp))
-                        .contents()
-                        .backups())
+        Supplier<@Nullable Route> search = () -> inventory.view(archive.chainsFrom(clusterId, timestamp)).fitFor(Purpose.READING)
                 .chainTo(clusterId, keys.encrypts(), timestamp);
         Route remembered = search.get();
         if (remembered == null) {

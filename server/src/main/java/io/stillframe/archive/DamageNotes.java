@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import java.util.regex.Pattern;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
@@ -16,8 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What verifying has found damaged, as an empty file for each backup, so that a listing does not offer it. A restore goes
- * round it if it can. Nothing is deleted in its favour.
+ * What verifying has found damaged, as an empty file for each backup, and which backups hold lost writes. A {@link View}
+ * makes standings of these.
  */
 record DamageNotes(Destination destination, Inventory inventory) {
     /** A listing reads such a manifest again, and so sees at once that it has been mended. */
@@ -31,8 +33,22 @@ record DamageNotes(Destination destination, Inventory inventory) {
     /** The full was merged for such a later state. */
     private static final String OF_MERGED_LOST_WRITES = ".never-was";
 
-    private static final String NEVER_WAS =
+    static final String NEVER_WAS =
             " builds on writes that `range repair` has lost, so the cluster never had that state";
+
+    /** Follows a cluster's id and a time. */
+    private static final String OF_GIVEN_UP = ".given-up";
+
+    /** The ids that have each kind of note. */
+    record Noted(Set<String> badManifests, Set<String> badData, LostWrites lost) {}
+
+    Noted read() {
+        List<String> names = destination.list(Layout.DAMAGE);
+        return new Noted(
+                ids(names, OF_MANIFEST),
+                ids(names, OF_DATA),
+                new LostWrites(ids(names, OF_LOST_WRITES), ids(names, OF_MERGED_LOST_WRITES)));
+    }
 
     /** Adds notes of one kind, and removes those that are out of date. Says why, if some damage stays without a note. */
     Optional<String> update(String kind, Set<String> damaged, Predicate<String> isSoundOrGone) {
@@ -59,9 +75,26 @@ record DamageNotes(Destination destination, Inventory inventory) {
         if (update(OF_LOST_WRITES, ids, _ -> false).isPresent()) {
             return false;
         }
-        LostWrites lost = lostWrites().withMergesAmong(inventory.view(Scope.ALL).possiblySound());
+        View all = inventory.view(Scope.ALL);
+        LostWrites lost = all.lostWrites().withMergesAmong(all.fitFor(Purpose.KEEPING));
         return update(OF_LOST_WRITES, lost.sound(), _ -> false).isEmpty()
                 && update(OF_MERGED_LOST_WRITES, lost.merged(), _ -> false).isEmpty();
+    }
+
+    /**
+     * Records that an operator has deleted this backup, the newest of its cluster. Nothing else tells that from a loss. It
+     * is not in the log, so that it outlasts a new one.
+     */
+    void noteGivenUp(BackupSummary newest) {
+        names(Stream.of(newest.clusterId() + "." + newest.asOf()), OF_GIVEN_UP).forEach(this::put);
+    }
+
+    /** The time of the latest such backup, or 0. */
+    long givenUpThrough(String clusterId) {
+        return ids(OF_GIVEN_UP).stream()
+                .filter(note -> note.matches(Pattern.quote(clusterId) + "\\.\\d{1,19}"))
+                .mapToLong(note -> Long.parseUnsignedLong(note.substring(clusterId.length() + 1)))
+                .reduce(0, Math::max);
     }
 
     /** A full that is merged from a backup with lost writes has them too. */
@@ -71,37 +104,12 @@ record DamageNotes(Destination destination, Inventory inventory) {
         }
     }
 
-    LostWrites lostWrites() {
-        List<String> names = destination.list(Layout.DAMAGE);
-        return new LostWrites(ids(names, OF_LOST_WRITES), ids(names, OF_MERGED_LOST_WRITES));
-    }
-
     /** The backups that give no right state, though their manifests are sound. */
     Set<String> unusable() {
         List<String> names = destination.list(Layout.DAMAGE);
         return Stream.of(OF_DATA, OF_MERGED_LOST_WRITES)
                 .flatMap(kind -> ids(names, kind).stream())
                 .collect(Collectors.toSet());
-    }
-
-    /** Every backup, with the noted ones among the damaged. */
-    Contents contents() {
-        Contents listed = inventory.view(Scope.ALL, ids(OF_MANIFEST)).contents();
-        Set<String> noted = ids(OF_DATA);
-        NavigableMap<String, String> damaged = new TreeMap<>(listed.damaged());
-        listed.backups().stream()
-                .map(BackupSummary::id)
-                .filter(noted::contains)
-                .forEach(id -> damaged.put(id, describe(id)));
-        List<BackupSummary> sound = listed.backups().stream()
-                .filter(backup -> !noted.contains(backup.id()))
-                .toList();
-        return new Contents(
-                sound,
-                damaged,
-                listed.unreadable(),
-                listed.damagedLog(),
-                lostWrites().spoiltAmong(sound));
     }
 
     /** The note may be newer than the reading on which a deletion rests. */
@@ -117,44 +125,9 @@ record DamageNotes(Destination destination, Inventory inventory) {
                 });
     }
 
-    private static String describe(String id) {
+    static String describe(String id) {
         return "`backup verify` has found the data of backup " + id + " damaged. Replace it from a copy and"
                 + " verify it again, or remove it with `backup delete`";
-    }
-
-    /** A chain to the same moment that has no noted data, if there is one. Damage may spare the keys that are wanted. */
-    Chooser.Chosen avoid(Chooser.Chosen first, Chooser chooser) {
-        Set<String> noted = ids(OF_DATA);
-        return Collections.disjoint(noted, first.chain().ids()) ? first : without(noted, first, chooser);
-    }
-
-    /** A chain to the same moment that does not lead on from lost writes. Refuses if there is none. */
-    Chooser.Chosen avoidLostWrites(Chooser.Chosen first, Chooser chooser) {
-        List<String> chain = first.chain().ids();
-        LostWrites lost = lostWrites();
-        if (!lost.spoil(chain)) {
-            return first;
-        }
-        Chooser.Chosen other = without(lost.all(), first, chooser);
-        if (lost.spoil(other.chain().ids())) {
-            throw ArchiveException.refused("backup " + chain.getLast() + NEVER_WAS
-                    + ". Choose a time before the repair, or after the next full backup");
-        }
-        return other;
-    }
-
-    private static Chooser.Chosen without(Set<String> noted, Chooser.Chosen first, Chooser chooser) {
-        Route route = first.chain().route();
-        BackupSummary full = route.backups().getFirst();
-        Chooser.Chosen other = chooser.choose(
-                Scope.ALL,
-                view -> new RestorableTimes(view.contents().backups())
-                        .without(noted)
-                        .chainTo(full.clusterId(), full.encrypted(), route.asOf()));
-        return other == null
-                        || other.contents().incomplete().firstIn(other.chain()).isPresent()
-                ? first
-                : other;
     }
 
     private void put(String name) {

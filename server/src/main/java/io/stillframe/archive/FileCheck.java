@@ -1,5 +1,10 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.PieceIndex;
+import io.stillframe.archive.format.DataFiles;
+import io.stillframe.protocol.Span;
+
 import io.stillframe.archive.destination.FileFault;
 
 import io.stillframe.archive.destination.Downloads;
@@ -45,6 +50,17 @@ final class FileCheck {
         } catch (FileFault fault) {
             return fault.getMessage();
         }
+    }
+
+    /** What is wrong with the first faulty one of the backup's files that hold some of the span, or with its catalog. */
+    @Nullable
+    String firstFault(DataFiles files, Manifest backup, Span span) {
+        String fault = faultOf(backup.catalog());
+        PieceIndex catalog = new PieceIndex(files.forChecking(backup), backup, span);
+        for (Section section; fault == null && (section = catalog.nextSection()) != null; ) {
+            fault = faultOf(section);
+        }
+        return fault;
     }
 
     private byte[] endOf(Section section) {

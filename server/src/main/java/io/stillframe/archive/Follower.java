@@ -22,24 +22,15 @@ public final class Follower {
     private final Archive archive;
     private final Keyring keys;
     private final Inventory inventory;
-    private final Chooser chooser;
-    private final Chooser furthestChooser;
+    private final Judge judge;
     private final DataFiles files;
     private final SharedReads sharedReads;
 
-    Follower(
-            Archive archive,
-            Keyring keys,
-            Inventory inventory,
-            Chooser chooser,
-            Chooser furthestChooser,
-            DataFiles files,
-            SharedReads sharedReads) {
+    Follower(Archive archive, Judge judge, DataFiles files, SharedReads sharedReads) {
         this.archive = archive;
-        this.keys = keys;
-        this.inventory = inventory;
-        this.chooser = chooser;
-        this.furthestChooser = furthestChooser;
+        this.inventory = judge.inventory();
+        this.keys = inventory.keys();
+        this.judge = judge;
         this.files = files;
         this.sharedReads = sharedReads;
     }
@@ -50,53 +41,112 @@ public final class Follower {
      *
      * @param doubt see {@link Contents#doubtAboutNewest}
      */
-    public record Latest(Contents contents, Optional<String> doubt) {}
+    public record Latest(long asOf, Optional<String> doubt) {}
+
+    /**
+     * What a follower looks for.
+     *
+     * @param reached the time of its state
+     * @param quick as for {@link #latest}
+     * @param acceptsIncomplete whether backups that may lack keys will do
+     * @param avoided the backups that have failed it. Those that are noted as damaged are avoided too. Null to avoid neither
+     */
+    public record Search(
+            String clusterId, long reached, boolean quick, boolean acceptsIncomplete, @Nullable Set<String> avoided) {
+        public Search accepting(boolean incomplete) {
+            return new Search(clusterId, reached, quick, incomplete, avoided);
+        }
+
+        public Search avoidingNone() {
+            return new Search(clusterId, reached, quick, acceptsIncomplete, null);
+        }
+
+        private Purpose purposeIn(View view) {
+            Purpose purpose = acceptsIncomplete ? Purpose.RESTORING : Purpose.FOLLOWING;
+            if (avoided == null) {
+                return purpose.tolerating(Standing.DAMAGED_DATA);
+            }
+            view.knowingDamaged(avoided);
+            return purpose;
+        }
+    }
 
     /**
      * If quick, it goes by the log alone. It then misses backups {@linkplain BeyondTheLog beyond that}, and may miss a
      * damaged one whose job was overtaken before there was a log.
      */
     public Latest latest(String clusterId, long reached, boolean quick) {
-        View view = chooser(quick).views().view(archive.chainsFrom(clusterId, reached));
+        View view = judge(quick).view(archive.chainsFrom(clusterId, reached));
+        Contents contents = view.contents();
         return new Latest(
-                view.contents(), view.contents().doubtAboutNewest(clusterId, reached, chooser.mayBeLater(view, quick)));
-    }
-
-    /** The cluster's newest state, with as much care as {@link #latest} takes. */
-    public Chain newestChain(String clusterId, boolean quick) {
-        Chooser.Chosen shortest =
-                chooser(quick).at(archive.chainsFrom(clusterId, Long.MAX_VALUE), null, clusterId, quick);
-        DamageNotes notes = archive.notes();
-        return notes.avoidLostWrites(notes.avoid(shortest, chooser(quick)), chooser(quick))
-                .chain();
+                contents.newestAsOf(clusterId), contents.doubtAboutNewest(clusterId, reached, view.mayBeLater(quick)));
     }
 
     /**
-     * What to try after a chain has failed. It takes turns with the chains from earlier fulls that are later than a time,
-     * newest first. Each of those goes as far as it can.
+     * The incrementals that lead on: the first few, and as many more as it takes to reach a time. The first may start before
+     * the follower's time. Null if none does.
      */
-    public Chain inTurnWith(Chain newest, long fullsAfter, int turn) {
-        BackupSummary base = newest.route().backups().getFirst();
-        LostWrites lost = archive.notes().lostWrites();
-        Chooser.Chosen chosen = chooser.choose(Scope.ALL, view -> {
-            RestorableTimes timeline = view.dependable().only(keys::opens);
-            IncompleteBackups incomplete = view.contents().incomplete();
-            List<BackupSummary> fulls = timeline.backupsOf(base.clusterId()).reversed().stream()
-                    .filter(full -> full.startsChain() && fullsAfter < full.asOf() && full.asOf() < base.asOf())
-                    .toList();
-            int index = turn % (fulls.size() + 1) - 1;
-            if (index < 0) {
-                return null;
-            }
-            List<BackupSummary> links = new ArrayList<>(List.of(fulls.get(index)));
-            links.addAll(timeline.lineOf(base).following(links.getFirst().asOf()));
-            Route route = new Route(links, links.getLast().asOf());
-            boolean unfit = lost.spoil(route.ids())
-                    || links.stream().anyMatch(incomplete::mayLackKeys)
-                    || timeline.restoreOfAllKeysAt(route).isPresent();
-            return unfit ? null : route;
+    public @Nullable Chain following(Search search, int count, long leastAsOf) {
+        return judge(search.quick()).chain(archive.chainsFrom(search.clusterId(), search.reached()), view -> {
+            Route all = view.fitFor(search.purposeIn(view)).following(search.clusterId(), search.reached());
+            return all == null ? null : all.start(count, leastAsOf);
         });
-        return chosen == null ? newest : chosen.chain();
+    }
+
+    /** The same up to the first that lacks a file, as the newest do in a copy of a bucket. The very first always stays. */
+    public Chain withTheirFiles(Chain incrementals) {
+        int count = incrementals.ids().size() == 1
+                ? 1
+                : archive.states()
+                        .firstLackingFiles(incrementals.backups(), Span.ALL)
+                        .map(id -> Math.max(1, incrementals.ids().indexOf(id)))
+                        .orElse(incrementals.ids().size());
+        return new Chain(incrementals.route().start(count, 0), incrementals.backups().subList(0, count));
+    }
+
+    /**
+     * A chain to a later state than the follower's, from a full that is later than a time. Null if there is none.
+     *
+     * @param turn 0 for the newest such full, 1 for the one before, and so on round them all
+     * @param shortest whether it ends at the first later state, or goes as far as it can
+     */
+    public @Nullable Chain fromFull(Search search, long fullsAfter, int turn, boolean shortest) {
+        return judge(search.quick()).chain(archive.chainsFrom(search.clusterId(), fullsAfter), view -> {
+            Purpose purpose = search.purposeIn(view);
+            RestorableTimes fit = view.fitFor(purpose);
+            List<BackupSummary> fulls = fit.backupsOf(search.clusterId()).reversed().stream()
+                    .filter(full -> full.startsChain() && full.asOf() > fullsAfter)
+                    .toList();
+            return fulls.stream()
+                    .skip(turn % Math.max(1, fulls.size()))
+                    .map(full -> view.onwardFrom(full, purpose))
+                    .map(route -> shortest ? route.start(1, search.reached() + 1) : route)
+                    // Its keys may be the last sound copy of their time, so they never give way to older ones.
+                    .filter(route -> route.asOf() > search.reached() && fit.restoreOfAllKeysAt(route).isEmpty())
+                    .findFirst()
+                    .orElse(null);
+        });
+    }
+
+    /** Refuses if the next incremental needs another key, or may lack keys. */
+    public void requireNextIsOpen(Search search) {
+        Judge.Chosen next = judge(search.quick()).choose(archive.chainsFrom(search.clusterId(), search.reached()), view -> {
+            Route all = view.fitFor(Purpose.READING).following(search.clusterId(), search.reached());
+            return all == null ? null : all.start(1, 0);
+        });
+        if (next != null && !search.acceptsIncomplete()) {
+            next.view().incomplete().requireNoneIn(next.chain());
+        }
+    }
+
+    /** Refuses as a restore of the newest state would, by the manifests and the notes. */
+    public void requireNewestIsOpen(Search search) {
+        Judge.Chosen newest = judge(search.quick()).require(
+                archive.chainsFrom(search.clusterId(), search.reached()),
+                view -> view.route(Purpose.READING, null, search.clusterId(), search.quick()));
+        if (!search.acceptsIncomplete()) {
+            newest.view().incomplete().requireNoneIn(newest.chain());
+        }
     }
 
     /**
@@ -117,7 +167,7 @@ public final class Follower {
 
     /** The backups of version 0.7.0 tell of no loss. */
     private Stream<Window> notedLosses(String clusterId, long since) {
-        Set<String> noted = archive.notes().lostWrites().all();
+        Set<String> noted = archive.notes().read().lost().all();
         return noted.isEmpty()
                 ? Stream.of()
                 : inventory.snapshot(Scope.since(since)).backups().stream()
@@ -126,25 +176,11 @@ public final class Follower {
                         .map(backup -> new Window(backup.asOf(), backup.asOf()));
     }
 
-    /**
-     * The incrementals that lead on from a time, of those that this key opens: the first few, and as many more as it takes
-     * to reach another time. The first may start before it. Null if none does.
-     */
-    public @Nullable Chain following(String clusterId, long reached, int count, long leastAsOf, boolean quick) {
-        Chooser.Chosen chosen = chooser(quick).choose(Scope.since(reached), view -> {
-            Route all = new RestorableTimes(view.contents().backups())
-                    .only(keys::opens)
-                    .following(clusterId, reached);
-            return all == null ? null : all.start(count, leastAsOf);
-        });
-        return chosen == null ? null : chosen.chain();
-    }
-
     /** Opens incrementals that {@link #following} chose earlier. */
     public Chain incrementals(List<String> ids) {
         RoundId last = RoundId.parse(ids.getLast());
         // Not the time of the newest of them, which may have replaced a round and reach further.
-        Chain chain = chooser.reopen(
+        Chain chain = judge.reopen(
                 ids, backups -> new Route(backups, last == null ? timeOf(ids.getLast(), backups) : last.asOf()));
         // Unlike the round that it replaced, a wider backup has the half-loaded keys of a restore at the round's end.
         if (chain.backups().stream()
@@ -178,8 +214,8 @@ public final class Follower {
                         || restored.stream().anyMatch(keys -> keys.contains(version.key())));
     }
 
-    private Chooser chooser(boolean quick) {
-        return quick ? chooser : furthestChooser;
+    private Judge judge(boolean quick) {
+        return quick ? judge : judge.lookingFurther(null);
     }
 
     private static long timeOf(String id, List<BackupSummary> backups) {

@@ -25,7 +25,7 @@ final class Heirs {
 
     Heirs(View view, Deletion deletion) {
         Set<String> ids = Set.copyOf(deletion.ids());
-        RestorableTimes before = view.possiblySound();
+        RestorableTimes before = view.fitFor(Purpose.KEEPING);
         going = before.only(backup -> ids.contains(backup.id())).all();
         staying = before.without(ids).without(view.leaving());
         all = new LinkedHashSet<>(deletion.inFavourOf());

@@ -67,7 +67,7 @@ record Importer(Destination destination, CollectionLog log, Identities identitie
         return begin(imported.number(), imported, List.of());
     }
 
-    /** The same after a sound log. A backup that has lost its manifest stays listed, as long as it has files. */
+    /** The same after a sound log. A backup that has lost its manifest stays listed, as long as it has files. So does the newest, or an earlier state would pass for that. */
     long replaceLog(Snapshot all) {
         return begin(all.entry().number() + 1, all.entry(), all.backups());
     }
@@ -106,8 +106,10 @@ record Importer(Destination destination, CollectionLog log, Identities identitie
         Set<String> erasing = new TreeSet<>(found.erasing());
         Set<String> others =
                 new TreeSet<>(destination.foldersWithFiles(Layout.DATA, id -> Layout.isId(id) && !read.contains(id)));
+        RestorableTimes left = new RestorableTimes(found.added());
         for (BackupSummary backup : listed) {
-            if (others.remove(backup.id())) {
+            List<BackupSummary> own = left.backupsOf(backup.clusterId());
+            if (others.remove(backup.id()) || (!own.isEmpty() && own.getLast().asOf() < backup.asOf())) {
                 backups.add(backup);
                 unread.remove(backup.id());
             }

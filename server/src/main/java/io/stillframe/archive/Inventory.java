@@ -1,5 +1,9 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.format.SealedFiles;
+import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.format.Keyring;
+
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
@@ -25,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Which backups a collection has, and the only way to change that. A writer reads a {@link Snapshot}, decides, and offers
  * the next entry. Whether it won or not, it reads and decides again, until nothing is left to do.
  */
-record Inventory(CollectionLog log, Manifests manifests, Importer importer) implements Views {
+record Inventory(CollectionLog log, Manifests manifests, Importer importer, CatalogNames catalogNames) {
     /**
      * A view reads so many of the newest manifests. It also reads all that a restore of the newest state would, so that
      * new backups build on none that is damaged. The others are left to the {@link ManifestScrub}.
@@ -43,8 +47,28 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) impl
         return read(entry -> log.backups(entry, scope.farEnough()));
     }
 
-    @Override
-    public View view(Scope scope, Set<String> ids) {
+    Destination destination() {
+        return importer.destination();
+    }
+
+    Keyring keys() {
+        return importer.keys();
+    }
+
+    DamageNotes notes() {
+        return new DamageNotes(destination(), this);
+    }
+
+    MergeProofs proofs() {
+        return new MergeProofs(new SealedFiles(destination(), keys()), this);
+    }
+
+    View view(Scope scope) {
+        return view(scope, Set.of());
+    }
+
+    /** Also reads these backups' manifests. One that was read before is not read again, until it is forgotten. */
+    View view(Scope scope, Set<String> ids) {
         return view(
                 scope, (snapshot, farthest, unusable) -> toCheck(snapshot, farthest, ids, unusable), manifests::read);
     }
@@ -211,7 +235,7 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer) impl
         if (backups.addAll(healed)) {
             backups.sort(BackupSummary.OLDEST_FIRST);
         }
-        return new View(snapshot, new Contents(backups, damaged, read.unreadable(), snapshot.damage()), since, hidden);
+        return new View(this, snapshot, new Contents(backups, damaged, read.unreadable(), snapshot.damage()), since, hidden);
     }
 
     private static List<BackupSummary> toCheck(

@@ -83,7 +83,14 @@ final class Line {
         return follow(incrementals, reached, Long.MAX_VALUE);
     }
 
-    /** The same from a round's start, with only the incrementals that overlap it and are of a higher level. */
+    /** The full, and the incrementals that lead on from it. */
+    Route onwardFrom(BackupSummary full) {
+        List<BackupSummary> links = new ArrayList<>(List.of(full));
+        links.addAll(following(full.asOf()));
+        return new Route(links, links.getLast().asOf());
+    }
+
+    /** As {@link #following} from a round's start, with only the incrementals that overlap it and are of a higher level. */
     List<BackupSummary> widerThan(RoundId round) {
         StartIndex wider = above.computeIfAbsent(
                 round.level(),

@@ -28,15 +28,17 @@ public final class Lineage {
 
     private static final ReadAhead READ_AHEAD = new ReadAhead(2 << 20, true);
 
+    private static final Purpose OPENED = Purpose.READING.barring(Standing.OTHER_KEY);
+
     private final Archive archive;
     private final Keyring keys;
-    private final Chooser chooser;
+    private final Judge judge;
     private final DataFiles files;
 
-    Lineage(Archive archive, Keyring keys, Chooser chooser, DataFiles files) {
+    Lineage(Archive archive, Keyring keys, Judge judge, DataFiles files) {
         this.archive = archive;
         this.keys = keys;
-        this.chooser = chooser;
+        this.judge = judge;
         this.files = files;
     }
 
@@ -46,15 +48,12 @@ public final class Lineage {
      * no backup here.
      */
     public @Nullable Chain reachingBackTo(String clusterId, long oldest) {
-        if (chooser.views().view(Scope.ALL).contents().newestAsOf(clusterId) == 0) {
+        if (judge.view(Scope.ALL).contents().newestAsOf(clusterId) == 0) {
             return null;
         }
         Chain restored = ofRestore(clusterId);
-        Set<String> noted = new HashSet<>(archive.notes().unusable());
-        noted.addAll(archive.notes().lostWrites().all());
-        Chooser.Chosen chosen = chooser.choose(Scope.ALL, view -> {
-            IncompleteBackups incomplete = view.contents().incomplete();
-            RestorableTimes opened = opened(view, noted).only(backup -> !incomplete.mayLackKeys(backup));
+        Chain longer = judge.chain(Scope.ALL, view -> {
+            RestorableTimes opened = view.fitFor(Purpose.REACHING_BACK);
             Route longest = null;
             long reach = restored.backups().getFirst().firstRestorable();
             for (BackupSummary full : opened.backupsOf(clusterId).reversed().stream()
@@ -75,7 +74,7 @@ public final class Lineage {
             }
             return longest;
         });
-        return chosen == null ? restored : chosen.chain();
+        return longer == null ? restored : longer;
     }
 
     /**
@@ -83,7 +82,7 @@ public final class Lineage {
      * passes. Otherwise the restore's own chain, since a full may have been taken because the older backups were wrong.
      */
     public Chain checked(Chain chain, String clusterId, List<Span> spans) {
-        Chain restored = archive.state(chain.asOf(), clusterId, false).chain();
+        Chain restored = archive.states().toSalvage(chain.asOf(), clusterId);
         if (restored.ids().equals(chain.ids())) {
             return chain;
         }
@@ -99,7 +98,7 @@ public final class Lineage {
 
     private Stream<BackupSummary> fullsPassedBy(Chain chain, String clusterId) {
         long start = chain.backups().getFirst().asOf();
-        return opened(chooser.views().view(Scope.since(start)), Set.of()).backupsOf(clusterId).stream()
+        return judge.view(Scope.since(start)).fitFor(OPENED).backupsOf(clusterId).stream()
                 .filter(backup -> backup.startsChain() && start < backup.asOf() && backup.asOf() < chain.asOf());
     }
 
@@ -159,29 +158,29 @@ public final class Lineage {
      * a restore would not meet.
      */
     public @Nullable Chain between(String clusterId, long reached, long least) {
-        Set<String> noted = archive.notes().unusable();
-        Chain sound = between(clusterId, reached, least, noted);
-        return sound != null
-                        || noted.isEmpty()
-                        || Collections.disjoint(noted, ofRestore(clusterId).ids())
-                ? sound
-                : between(clusterId, reached, least, Set.of());
+        Chain sound = between(clusterId, reached, least, Purpose.RESTORING);
+        if (sound != null) {
+            return sound;
+        }
+        Chain unsound = between(clusterId, reached, least, OPENED);
+        if (unsound == null) {
+            return null;
+        }
+        View view = judge.view(Scope.since(reached));
+        return ofRestore(clusterId).route().backups().stream().allMatch(backup -> view.isFit(backup, Purpose.RESTORING))
+                ? null
+                : unsound;
     }
 
-    private @Nullable Chain between(String clusterId, long reached, long least, Set<String> avoided) {
-        Chooser.Chosen chosen = chooser.choose(Scope.since(reached), view -> {
-            Route onward = opened(view, avoided).following(clusterId, reached);
+    private @Nullable Chain between(String clusterId, long reached, long least, Purpose purpose) {
+        return judge.chain(Scope.since(reached), view -> {
+            Route onward = view.fitFor(purpose).following(clusterId, reached);
             return onward == null || onward.asOf() < least ? null : onward;
         });
-        return chosen == null ? null : chosen.chain();
-    }
-
-    private RestorableTimes opened(View view, Set<String> avoided) {
-        return new RestorableTimes(view.contents().backups()).only(keys::opens).without(avoided);
     }
 
     private Chain ofRestore(String clusterId) {
-        return archive.state(null, clusterId, false).chain();
+        return archive.states().toSalvage(null, clusterId);
     }
 
     /** Null if the span's data is damaged. */

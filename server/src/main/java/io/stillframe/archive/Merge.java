@@ -86,7 +86,7 @@ public final class Merge {
         requireGoingOn();
         Span span = isDone ? null : plan.spanOf(number);
         return new MergeSlice(
-                span == null ? null : new StateReader(archive, read, span, readAheadBytes),
+                span == null ? null : new StateReader(archive, read, span, readAheadBytes).checkingWholePieces(),
                 span == null ? Span.ALL : span,
                 () -> archive.newFile(id(), random),
                 pieces -> {
@@ -166,7 +166,6 @@ public final class Merge {
     /** What a full that the cluster exported at that time would say. */
     private BackupSpec spec(RangeStarts ranges) {
         Keyring keys = merges.keys;
-        Manifest base = chain.backups().getFirst();
         Manifest last = chain.backups().getLast();
         List<RunningRestore> restores = last.restoresRunning().stream()
                 .filter(note -> note.first() == 0 || (note.first() <= asOf() && asOf() <= note.last()))
@@ -175,7 +174,8 @@ public final class Merge {
                 .toList();
         Configuration configuration = requireNonNull(archive.configurationOf(chain))
                 .withRanges(ranges)
-                .withSoundPast(Configuration.hasSoundPast(base, keys));
+                // No merge begins at a moment that may be from before its cluster.
+                .withSoundPast(true);
         return new BackupSpec(id(), plan.clusterId(), Kind.FULL, 0, asOf(), restores, configuration);
     }
 

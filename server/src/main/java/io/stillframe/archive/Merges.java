@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Downloads;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.archive.destination.ArchiveException;
@@ -78,7 +80,7 @@ public final class Merges {
     }
 
     public MergeProofs proofs() {
-        return new MergeProofs(sealed, inventory);
+        return inventory.proofs();
     }
 
     /**
@@ -110,7 +112,7 @@ public final class Merges {
 
     /** The merge that has begun for the time with this key. */
     public Merge open(String id, long asOf) {
-        MergePlan plan = sealed.read(planOf(asOf), MergePlan.class);
+        MergePlan plan = Downloads.present(planOf(asOf), () -> sealed.read(planOf(asOf), MergePlan.class));
         if (plan == null || !plan.id().equals(id)) {
             throw new ArchiveException("merge " + id + " has ended, or was begun with another key", true, null);
         }
@@ -239,7 +241,8 @@ public final class Merges {
      * since, oldest first. A later merge repeats the errors of an earlier one, so the first that can be read counts.
      */
     Iterator<Route> chainsAround(BackupSummary full) {
-        RestorableTimes all = inventory.view(Scope.ALL).possiblySound();
+        View view = inventory.view(Scope.ALL);
+        RestorableTimes all = view.fitFor(Purpose.KEEPING);
         Archive.requireMounted(destination);
         RestorableTimes exported = all.only(backup -> !MergeId.isMerged(backup.id()));
         // An exported full may have cured an error of the backups before it.
@@ -251,7 +254,7 @@ public final class Merges {
         Stream<RestorableTimes> fromMerged = all.backupsOf(full.clusterId()).stream()
                 .filter(base -> MergeId.isMerged(base.id()) && exportedAt < base.asOf() && base.asOf() < full.asOf())
                 .map(base -> all.only(backup -> !backup.startsChain() || backup.equals(base)));
-        LostWrites lost = archive.notes().lostWrites();
+        LostWrites lost = view.lostWrites();
         return Stream.concat(Stream.of(exported), fromMerged)
                 .flatMap(among -> Stream.ofNullable(lost.chainAround(full, among)))
                 .iterator();
@@ -261,19 +264,18 @@ public final class Merges {
     @Nullable
     Chain comparableChain(String clusterId, Sample sample) {
         Manifests manifests = inventory.manifests();
-        Chooser.Chosen chosen = new Chooser(inventory, manifests, keys, new CatalogNames(destination))
-                .choose(
+        Chain chain = new Judge(inventory).chain(
                         Scope.chainsFrom(clusterId, keys.encrypts(), sample.asOf()),
                         view -> view.dependable().chainTo(clusterId, keys.encrypts(), sample.asOf()));
-        return chosen == null
-                        || manifests.restoresAt(chosen.chain().backups().getLast(), sample.asOf()).stream()
+        return chain == null
+                        || manifests.restoresAt(chain.backups().getLast(), sample.asOf()).stream()
                                 .anyMatch(restore -> restore.span().overlaps(sample.span()))
                 ? null
-                : chosen.chain();
+                : chain;
     }
 
     boolean isMarked(String id) {
-        return destination.readExpected(Layout.markOf(id), 0, 1) != null;
+        return Downloads.expected(destination, Layout.markOf(id), 0, 1) != null;
     }
 
     /** The merge no longer holds its inputs, and only one who names its time goes on with it. This deletes nothing. */
@@ -375,7 +377,7 @@ public final class Merges {
 
     /** A merged full would pass for sound, whatever doubt there was about its inputs. */
     private Chain soundChain(@Nullable Long asOf, @Nullable String owner) {
-        Archive.State state = archive.listedState(asOf, owner);
+        Archive.State state = archive.states().toBuildOn(asOf, owner);
         BackupSummary base = state.chain().route().backups().getFirst();
         if (state.mayLackKeys() || IncompleteBackups.predatesUpgrade(base)) {
             throw ArchiveException.refused(
@@ -429,7 +431,8 @@ public final class Merges {
     }
 
     private boolean isStored(MergePlan plan) {
-        return plan.equals(sealed.readIfSound(planOf(plan.asOf()), MergePlan.class));
+        String name = planOf(plan.asOf());
+        return plan.equals(Downloads.present(name, () -> sealed.readIfSound(name, MergePlan.class)));
     }
 
     /** Those that the keys open, by their files' names. */

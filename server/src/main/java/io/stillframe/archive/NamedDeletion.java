@@ -1,5 +1,9 @@
 package io.stillframe.archive;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+
 import io.stillframe.archive.Eraser.Deletion;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
@@ -12,10 +16,20 @@ import java.util.stream.Stream;
 
 /** Deletes the backups that an operator names, unless another backup or a reader needs one. A damaged one stays only if it is locked. */
 record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
+    private static final BinaryOperator<BackupSummary> LATER = BinaryOperator.maxBy(BackupSummary.OLDEST_FIRST);
+
     /** Does nothing if the evidence lacks a backup that takes the place of one that goes. */
     void run(Evidence evidence) {
         Set<String> unlocked = new HashSet<>();
-        eraser.delete(Scope.ALL, evidence, view -> {
+        Map<String, BackupSummary> newest = new TreeMap<>();
+        Set<String> withBackupsLeft = new HashSet<>();
+        List<String> deleted = eraser.delete(Scope.ALL, evidence, view -> {
+            for (BackupSummary backup : view.snapshot().backups()) {
+                newest.merge(backup.clusterId(), backup, LATER);
+                if (!ids.contains(backup.id())) {
+                    withBackupsLeft.add(backup.clusterId());
+                }
+            }
             List<String> order = Stream.concat(
                             view.contents().backups().reversed().stream().map(BackupSummary::id),
                             view.contents().damaged().keySet().stream())
@@ -24,6 +38,9 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
             order.stream().filter(unlocked::add).forEach(id -> requireUnlocked(id, view));
             return order.isEmpty() ? Deletion.NONE : plan(order, view);
         });
+        newest.values().stream()
+                .filter(backup -> deleted.contains(backup.id()) && withBackupsLeft.contains(backup.clusterId()))
+                .forEach(eraser.inventory().notes()::noteGivenUp);
     }
 
     private void requireUnlocked(String id, View view) {
@@ -39,7 +56,7 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
     /** Refuses if anything would be cut off, or be left to a full that may lack keys. */
     private Deletion plan(List<String> order, View view) {
         view.contents().unreadable().forEach(id -> requireListed(id, view));
-        RestorableTimes before = view.possiblySound();
+        RestorableTimes before = view.fitFor(Purpose.KEEPING);
         RestorableTimes after = before.without(ids).without(view.leaving());
         List<BackupSummary> backups = before.all();
         backups.reversed().stream()

@@ -22,7 +22,7 @@ final class ProvenPast {
 
     /**
      * A cluster has been formed and recovered by the time that it starts a backup, or has any version to put in one. A full may also
-     * say that its own moments are sound.
+     * say that its own moments are sound. A merged full's id proves nothing: it has the time of its state, not of a job.
      *
      * @param backups one cluster's, oldest first
      * @param earliest the earliest moment of interest. The result is no later than this if that is proven
@@ -39,7 +39,7 @@ final class ProvenPast {
                 .findFirst()
                 .map(BackupSummary::asOf)
                 .orElse(Long.MAX_VALUE);
-        long start = firstMergeWithoutBase(backups, Math.min(firstJob, firstVersions));
+        long start = Math.min(firstJob, firstVersions);
         return start <= earliest
                 ? earliest
                 : backups.stream()
@@ -50,30 +50,14 @@ final class ProvenPast {
     }
 
     /**
-     * A merged full's id has the time of its state, which may be any that its base covered. So it proves nothing while the
-     * base is there to be judged. After that it is taken at its word, since pruning leaves a sound one no other proof.
-     */
-    private static long firstMergeWithoutBase(List<BackupSummary> backups, long latest) {
-        return backups.stream()
-                .takeWhile(backup -> backup.asOf() < latest)
-                .map(BackupSummary::id)
-                .filter(MergeId::isMerged)
-                .filter(id ->
-                        backups.stream().noneMatch(base -> base.startsChain() && MergeId.isMergedFrom(id, base.id())))
-                .findFirst()
-                .map(Layout::startOf)
-                .orElse(latest);
-    }
-
-    /**
-     * The contents without the claims to a sound past that did not consider the founding. Only a manifest tells those from the
+     * The backups without the claims to a sound past that did not consider the founding. Only a manifest tells those from the
      * others, so it asks about no full but those on which the proof of some moment from {@code earliest} on may rest.
      */
-    static Contents confirmed(Contents listed, long earliest, Predicate<BackupSummary> mayPrecedeFounding) {
-        RestorableTimes timeline = new RestorableTimes(listed.backups());
+    static List<BackupSummary> confirmed(List<BackupSummary> listed, long earliest, Predicate<BackupSummary> mayPrecedeFounding) {
+        RestorableTimes timeline = new RestorableTimes(listed);
         Map<String, Long> provenWithoutClaims = new HashMap<>();
         List<BackupSummary> backups = new ArrayList<>();
-        for (BackupSummary backup : listed.backups()) {
+        for (BackupSummary backup : listed) {
             long proven = provenWithoutClaims.computeIfAbsent(
                     backup.clusterId(), id -> start(timeline.backupsOf(id), earliest, _ -> false));
             boolean unfounded = backup.soundPast()
@@ -81,8 +65,7 @@ final class ProvenPast {
                     && mayPrecedeFounding.test(backup);
             backups.add(unfounded ? backup.withoutSoundPast() : backup);
         }
-        return new Contents(
-                List.copyOf(backups), listed.damaged(), listed.unreadable(), listed.damagedLog(), listed.neverWas());
+        return backups;
     }
 
     static ArchiveException refusalOfEmpty(Route unproven) {

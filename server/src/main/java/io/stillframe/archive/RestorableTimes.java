@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which times a set of backups can restore, and with which of them. Everything that lists, checks, restores, extends or
- * deletes backups asks here.
+ * Which times a set of backups can restore, and with which of them. It takes them all for sound: a {@link View} says
+ * which ones belong in the set.
  *
  * <p>A chain lies within one {@link Line}. No key opens both plain and encrypted backups, so a moment can be restored if
  * either line covers it alone. Making one of these costs a pass over the backups, so make it once for many questions.
@@ -39,7 +39,7 @@ final class RestorableTimes {
     private final Map<String, List<BackupSummary>> byCluster;
 
     private final List<BackupSummary> backups;
-    private final List<Period> neverWas;
+    private final List<Period> leftOut;
 
     /** Each is indexed when it is first asked for. */
     private final Map<Line.Name, Line> lines = new ConcurrentHashMap<>();
@@ -48,9 +48,9 @@ final class RestorableTimes {
         this(backups, List.of());
     }
 
-    /** Its periods leave out those that {@linkplain LostWrites#spoiltAmong lost writes spoil}. */
-    RestorableTimes(List<BackupSummary> backups, List<Period> neverWas) {
-        this.neverWas = neverWas;
+    /** Its periods leave out these, such as those that {@linkplain LostWrites#spoiltAmong lost writes spoil}. */
+    RestorableTimes(List<BackupSummary> backups, List<Period> leftOut) {
+        this.leftOut = leftOut;
         this.backups = backups.stream().sorted(BackupSummary.OLDEST_FIRST).toList();
         byCluster = this.backups.stream()
                 .collect(Collectors.groupingBy(BackupSummary::clusterId, TreeMap::new, Collectors.toList()));
@@ -177,6 +177,11 @@ final class RestorableTimes {
                         .map(window -> new Period(window.first(), window.last(), clusterId)))
                 .sorted(Comparator.comparingLong(Period::to))
                 .toList();
+    }
+
+    /** The periods, with both ends, that it covers and some of its backups alone do not. */
+    List<Period> coveredBeyond(RestorableTimes some) {
+        return periods(clusterId -> covered(clusterId).without(some.covered(clusterId)));
     }
 
     /** The periods, without their ends, that lie between one cluster's restorable ones. */
@@ -310,7 +315,7 @@ final class RestorableTimes {
     /** The covered moments, less the spoilt ones and those at which a restore of all keys is known to have been running. */
     private Moments withState(String clusterId) {
         List<Window> holes = new ArrayList<>();
-        neverWas.stream()
+        leftOut.stream()
                 .filter(period -> period.clusterId().equals(clusterId))
                 .forEach(period -> holes.add(new Window(period.from(), period.to())));
         for (BackupSummary backup : backupsOf(clusterId)) {

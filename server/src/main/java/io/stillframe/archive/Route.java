@@ -9,7 +9,7 @@ record Route(List<BackupSummary> backups, long asOf) {
         return backups.stream().map(BackupSummary::id).toList();
     }
 
-    /** Of incrementals, the first few, and as many more as it takes to reach a time, if they do. */
+    /** The first few, and as many more as it takes to reach a time, if they do. */
     Route start(int count, long leastAsOf) {
         int size = Math.min(count, backups.size());
         while (size < backups.size() && backups.get(size - 1).asOf() < leastAsOf) {

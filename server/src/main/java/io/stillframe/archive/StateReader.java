@@ -13,6 +13,7 @@ public final class StateReader {
     private final LastingRead read;
     private final long readAheadBytes;
     private final Span span;
+    private boolean checksWholePieces;
     private @Nullable Key last;
     private @Nullable VersionSource source;
     private boolean done;
@@ -22,6 +23,12 @@ public final class StateReader {
         this.read = read;
         this.span = span;
         this.readAheadBytes = readAheadBytes;
+    }
+
+    /** See {@link DataFiles#checkingWholePieces}. */
+    StateReader checkingWholePieces() {
+        checksWholePieces = true;
+        return this;
     }
 
     /** Gives the next versions, until they hold this many bytes of keys and values, and says how many they held. */
@@ -59,6 +66,7 @@ public final class StateReader {
     private VersionSource open(Chain chain) {
         int backups = chain.backups().size();
         return archive.liveKeys(
+                checksWholePieces ? archive.files().checkingWholePieces() : archive.files(),
                 chain,
                 last == null ? span : span.withStart(last.next()),
                 Math.max(ReadAheadShares.bytesLeast(backups), readAheadBytes));

@@ -112,7 +112,7 @@ final class Verifier {
                 .toList();
         View atEnd = beyondTheLog.wholeView();
         List<BackupSummary> left = atEnd.contents().backups();
-        List<Period> gaps = new RestorableTimes(left, notes.lostWrites().spoiltAmong(left)).gaps();
+        List<Period> gaps = new RestorableTimes(left, atEnd.lostWrites().spoiltAmong(left)).gaps();
         return result(backups, atEnd, gaps, unfinished, ofLog);
     }
 
@@ -120,7 +120,7 @@ final class Verifier {
     Verification verifyOne(BackupSummary backup) {
         Route chain = backup.startsChain()
                 ? null
-                : new RestorableTimes(inventory.wholeView().contents().backups()).chainTo(backup);
+                : inventory.wholeView().fitFor(Purpose.READING).chainTo(backup);
         Set<BackupSummary> backups = new LinkedHashSet<>(chain == null ? List.of() : chain.backups());
         backups.add(backup);
         read(backups);
@@ -175,7 +175,7 @@ final class Verifier {
             List<Period> gaps,
             List<String> withoutManifest,
             List<String> ofLog) {
-        RestorableTimes timeline = new RestorableTimes(atEnd.contents().backups());
+        RestorableTimes timeline = atEnd.fitFor(Purpose.READING);
         read.stream().filter(backup -> !timeline.reaches(backup)).forEach(this::reportCutOff);
         timeline.beforeRecovery().stream().filter(Set.copyOf(read)::contains).forEach(this::reportBeforeRecovery);
         Set<String> listed = atEnd.snapshot().ids();
@@ -184,7 +184,7 @@ final class Verifier {
         listed.addAll(atEnd.contents().damaged().keySet());
         problems.values().retainAll(listed);
         List<String> ofNotes = noteDamage(atEnd.contents(), listed);
-        IncompleteBackups incomplete = new IncompleteBackups(timeline);
+        IncompleteBackups incomplete = atEnd.incomplete();
         Set<String> proved = proofs.stream().map(Proof::backup).collect(Collectors.toSet());
         return new Verification(
                 read.stream().map(BackupSummary::id).filter(listed::contains).toList(),
@@ -263,58 +263,12 @@ final class Verifier {
         checks.submit(() -> {
             try {
                 Fingerprint.Builder hash = new Fingerprint.Builder();
-                checkSection(
-                        backup, piece, section, hashed ? version -> hash.add(version.seenAt(backup.asOf())) : _ -> {});
+                new SectionCheck(manifests, files, backup).check(piece, hashed ? version -> hash.add(version.seenAt(backup.asOf())) : _ -> {});
                 return new Checked(backup, section, hash.build(), null);
             } catch (ArchiveException e) {
                 return new Checked(backup, section, Fingerprint.EMPTY, e);
             }
         });
-    }
-
-    private void checkSection(Manifest backup, Piece piece, Section section, Consumer<Version> onVersion) {
-        VersionSource source = files.of(backup).readWhole(piece, DataFiles.READ_AHEAD_BYTES_MAX);
-        Key previous = piece.start().afterTimestamp() > 0 ? piece.start().key() : Key.EMPTY;
-        List<RunningRestore> atStart = manifests.restoresAt(backup, backup.firstRestorable());
-        long count = 0;
-        long logicalBytes = 0;
-        while (source.hasNext()) {
-            Version version = source.next();
-            if (!piece.covers(Positions.justAfter(version))
-                    || version.key().isEmpty()
-                    || version.key().length() > Limits.KEY_BYTES_MAX) {
-                throw ArchiveException.damaged(section.file(), "key '" + version.key() + "' is outside its bounds");
-            }
-            if (!belongsIn(backup, atStart, version, !version.key().equals(previous))) {
-                throw ArchiveException.damaged(
-                        section.file(),
-                        "key '" + version.key() + "' at " + version.timestamp() + " does not belong in this backup");
-            }
-            onVersion.accept(version);
-            previous = version.key();
-            count++;
-            logicalBytes += version.logicalBytes();
-        }
-        if (count != section.versions() || logicalBytes != section.logicalBytes()) {
-            throw ArchiveException.damaged(section.file(), "it does not hold as many versions as were written");
-        }
-    }
-
-    private static boolean belongsIn(
-            Manifest backup, List<RunningRestore> atStart, Version version, boolean firstOfKey) {
-        if (version.timestamp() <= 0 || version.timestamp() > backup.asOf()) {
-            return false;
-        }
-        if (version.timestamp() > backup.firstRestorable()) {
-            return true;
-        }
-        boolean isBase = firstOfKey && version.isLive();
-        return (isBase && backup.startsChain())
-                || atStart.stream()
-                        .filter(restore -> restore.span().contains(version.key()))
-                        .anyMatch(restore -> restore.replaces()
-                                ? version.timestamp() >= restore.window().first()
-                                : isBase);
     }
 
     private void count(Checked checked, Prover prover) {

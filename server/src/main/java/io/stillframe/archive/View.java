@@ -1,31 +1,294 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.format.BackupSummary;
-import java.util.Map;
+import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.destination.ArchiveException;
+import java.util.NavigableMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.List;
 import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.Map;
 
 /**
- * A snapshot, and what some of its manifests have shown.
- *
- * @param since the time from which it has every backup
- * @param hidden by id, the listed backups that are not among the contents, since their manifests are damaged or unreadable
+ * A collection at one reading, in which each backup has a {@link Standing}. Whoever chooses among backups asks here, with
+ * a {@link Purpose}. The notes of damage and the proofs cost requests, so they are read only if a question needs them.
+ * One thread at a time may use it. See journal/one-judge.md.
  */
-record View(Snapshot snapshot, Contents contents, long since, Map<String, BackupSummary> hidden) {
-    /** The backups that a new one may build on, and that may take the place of others. */
-    RestorableTimes dependable() {
-        return new RestorableTimes(contents.backups()).without(leaving());
+public final class View {
+    private final Inventory inventory;
+    private final Keyring keys;
+    private final Snapshot snapshot;
+    private final Contents contents;
+    private final long since;
+    private final Map<String, BackupSummary> hidden;
+    private final Set<String> foundDamaged = new HashSet<>();
+    private DamageNotes.@Nullable Noted noted;
+    private @Nullable IncompleteBackups incomplete;
+    private Set<String> unlisted = Set.of();
+
+    View(Inventory inventory, Snapshot snapshot, Contents contents, long since, Map<String, BackupSummary> hidden) {
+        this.inventory = inventory;
+        this.keys = inventory.keys();
+        this.snapshot = snapshot;
+        this.contents = contents;
+        this.since = since;
+        this.hidden = hidden;
     }
 
-    /** The listed backups that are not known to be damaged. One that the store cannot read may be sound. */
-    RestorableTimes possiblySound() {
-        return new RestorableTimes(Stream.concat(
-                        contents.backups().stream(),
-                        contents.unreadable().stream().flatMap(id -> Stream.ofNullable(hidden.get(id))))
+    /** The gravest. Without a key, none is blamed on that, since listing needs none. */
+    public Standing standingOf(BackupSummary backup) {
+        return Stream.of(Standing.values())
+                .filter(standing -> (standing != Standing.OTHER_KEY || keys.encrypts()) && has(backup, standing))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public boolean has(BackupSummary backup, Standing standing) {
+        String id = backup.id();
+        return switch (standing) {
+            case DAMAGED_MANIFEST -> hidden.containsKey(id) && !contents.unreadable().contains(id);
+            case UNREADABLE -> contents.unreadable().contains(id);
+            case DAMAGED_DATA -> foundDamaged.contains(id) || noted().badData().contains(id);
+            case BUILT_ON_LOST_WRITES -> lostWrites().merged().contains(id);
+            case OTHER_KEY -> !keys.opens(backup);
+            case MAY_LACK_KEYS -> incomplete().mayLackKeys(backup);
+            case HOLDS_LOST_WRITES -> lostWrites().sound().contains(id);
+            case LEAVING -> snapshot.entry().leaving().contains(id);
+            case UNLISTED -> unlisted.contains(id);
+            case UNPROVED -> !inventory.proofs().isTrusted(id);
+            case SOUND -> true;
+        };
+    }
+
+    /** Those that are not known to be damaged, by rising {@code asOf}. */
+    public List<BackupSummary> backups() {
+        return fitFor(Purpose.READING.barring(Standing.DAMAGED_DATA)).all();
+    }
+
+    /** What is wrong with each of the others, by its id. */
+    public NavigableMap<String, String> damaged() {
+        NavigableMap<String, String> damaged = new TreeMap<>(contents.damaged());
+        contents.backups().stream()
+                .filter(backup -> has(backup, Standing.DAMAGED_DATA))
+                .forEach(backup -> damaged.put(backup.id(), DamageNotes.describe(backup.id())));
+        return damaged;
+    }
+
+    /** The periods, with both ends, in which every moment can be restored with the given key or, given none, with some key. */
+    public List<Period> restorable() {
+        return offered().restorable();
+    }
+
+    /** The same for the periods of which only those moments can be restored that have keys. See {@link ProvenPast}. */
+    public List<Period> unproven() {
+        return offered().unproven();
+    }
+
+    /** The backups that hold nothing, since another shows that their cluster had yet to be restored. */
+    public List<BackupSummary> beforeRecovery() {
+        return fitFor(Purpose.READING).beforeRecovery();
+    }
+
+    /** What an operator should know or mend. */
+    public List<String> warnings() {
+        return Stream.of(Stream.ofNullable(contents.damagedLog()), damaged().values().stream(), keyWarnings())
+                .flatMap(warnings -> warnings)
+                .toList();
+    }
+
+    public IncompleteBackups incomplete() {
+        if (incomplete == null) {
+            incomplete = new IncompleteBackups(new RestorableTimes(contents.backups()));
+        }
+        return incomplete;
+    }
+
+    RestorableTimes fitFor(Purpose purpose) {
+        return new RestorableTimes(Stream.concat(contents.backups().stream(), hidden.values().stream())
+                .filter(backup -> isFit(backup, purpose))
                 .toList());
+    }
+
+    boolean isFit(BackupSummary backup, Purpose purpose) {
+        return purpose.barred().stream().noneMatch(standing -> has(backup, standing));
+    }
+
+    /**
+     * The backups that give the state at a time or, given none, the newest state; of any cluster, given none. No other
+     * moment stands in for the one that is asked for, and no chain is given that leads on from lost writes.
+     *
+     * <p>It is the shortest chain if that is fit, or else a way round what is not. Failing that it is unfit, and the caller
+     * decides: damage may spare the keys that are wanted.
+     */
+    Route route(Purpose purpose, @Nullable Long asOf, @Nullable String clusterId, boolean quick) {
+        Route shortest = shortest(asOf, clusterId, quick);
+        Purpose careful = purpose.barring(Standing.BUILT_ON_LOST_WRITES, Standing.MAY_LACK_KEYS);
+        Purpose lenient = careful.tolerating(Standing.DAMAGED_DATA);
+        return Stream.of(shortest)
+                .filter(route -> route.backups().stream().allMatch(backup -> isFit(backup, purpose)))
+                .filter(this::wasEverSo)
+                .findFirst()
+                .or(() -> wayRound(shortest, careful))
+                .or(() -> Optional.of(shortest).filter(this::wasEverSo))
+                .or(() -> wayRound(shortest, lenient))
+                .orElseThrow(() -> ArchiveException.refused("backup " + shortest.ids().getLast() + DamageNotes.NEVER_WAS
+                        + ". Choose a time before the repair, or after the next full backup"));
+    }
+
+    /** The same by the manifests alone. */
+    Route shortest(@Nullable Long asOf, @Nullable String clusterId, boolean quick) {
+        return contents.chain(asOf, clusterId, keys, mayBeLater(quick), chain -> adviceUpTo(chain.asOf(), chain));
+    }
+
+    /** The furthest that the backups lead from this full, without leading on from lost writes. */
+    Route onwardFrom(BackupSummary full, Purpose purpose) {
+        Route furthest = fitFor(purpose).lineOf(full).onwardFrom(full);
+        return wasEverSo(furthest)
+                ? furthest
+                : fitFor(purpose.barring(Standing.HOLDS_LOST_WRITES)).lineOf(full).onwardFrom(full);
+    }
+
+    /** The cluster's last moment up to the time that can be restored. */
+    OptionalLong newestRestorable(String clusterId, long latest) {
+        return restorable().stream()
+                .filter(period -> period.clusterId().equals(clusterId) && period.from() <= latest)
+                .mapToLong(period -> Math.min(period.to(), latest))
+                .max();
+    }
+
+    /** What to restore instead of a later state of the chain's cluster. */
+    String adviceUpTo(long latest, Route chain) {
+        OptionalLong time = newestRestorable(chain.backups().getFirst().clusterId(), latest);
+        return time.isEmpty()
+                ? "No earlier time can be restored either"
+                : "Choose a time with --as-of, such as " + RestorableTimes.describe(time.getAsLong())
+                        + ", the newest that can be restored";
+    }
+
+    /**
+     * Whether a backup whose manifest is damaged may have a later state than another. The log knows, unless the damage is
+     * older than the log. A job that was started earlier may have waited for its time, so then only its files can clear it.
+     *
+     * @param quick whether to go by its id alone, in place of listing those
+     */
+    BiPredicate<String, BackupSummary> mayBeLater(boolean quick) {
+        return (id, other) -> {
+            BackupSummary listed = hidden.get(id);
+            return listed != null
+                    ? listed.asOf() > other.asOf()
+                    : !other.isLaterThan(id) || (!quick && inventory.catalogNames().timeOf(id) > other.asOf());
+        };
+    }
+
+    /** All that can be read, less the claims to a sound past on which no moment from this one on may rest. */
+    List<BackupSummary> withConfirmedPast(long earliest) {
+        return ProvenPast.confirmed(contents.backups(), earliest, full -> {
+            try {
+                return !inventory.manifests().get(full.id()).formed();
+            } catch (ArchiveException unreadable) {
+                return true;
+            }
+        });
+    }
+
+    /** Counts these among the backups with damaged data from now on. */
+    View knowingDamaged(Set<String> ids) {
+        foundDamaged.addAll(ids);
+        return this;
+    }
+
+    /** The same with backups that the log lacks. */
+    View plusUnlisted(Contents beyond) {
+        View all = new View(inventory, snapshot, contents.plus(beyond), since, hidden);
+        all.unlisted = beyond.backups().stream().map(BackupSummary::id).collect(Collectors.toSet());
+        return all;
+    }
+
+    LostWrites lostWrites() {
+        return noted().lost();
+    }
+
+    Snapshot snapshot() {
+        return snapshot;
+    }
+
+    /** What the manifests have shown. */
+    Contents contents() {
+        return contents;
+    }
+
+    /** The time from which it has every backup. */
+    long since() {
+        return since;
+    }
+
+    /** By id, the listed backups that are not among the contents, since their manifests are damaged or unreadable. */
+    Map<String, BackupSummary> hidden() {
+        return hidden;
+    }
+
+    RestorableTimes dependable() {
+        return fitFor(Purpose.BUILDING);
     }
 
     Set<String> leaving() {
         return Set.copyOf(snapshot.entry().leaving());
+    }
+
+    private boolean wasEverSo(Route route) {
+        return !lostWrites().spoil(route.ids());
+    }
+
+    private Optional<Route> wayRound(Route unfit, Purpose purpose) {
+        BackupSummary full = unfit.backups().getFirst();
+        return Stream.of(purpose, purpose.barring(Standing.HOLDS_LOST_WRITES))
+                .flatMap(each ->
+                        Stream.ofNullable(fitFor(each).chainTo(full.clusterId(), full.encrypted(), unfit.asOf())))
+                .filter(this::wasEverSo)
+                .findFirst();
+    }
+
+    /** An unfit backup still tells of restores and of the founding, so its moments are cut out and it stays. */
+    private RestorableTimes offered() {
+        RestorableTimes fit =
+                fitFor(keys.encrypts() ? Purpose.RESTORING : Purpose.RESTORING.tolerating(Standing.OTHER_KEY));
+        List<BackupSummary> all = withConfirmedPast(0);
+        List<Period> holes = new ArrayList<>(lostWrites().spoiltAmong(fit.all()));
+        holes.addAll(new RestorableTimes(all).coveredBeyond(fit));
+        return new RestorableTimes(all, holes);
+    }
+
+    private Stream<String> keyWarnings() {
+        Map<String, List<BackupSummary>> byKey = contents.backups().stream()
+                .filter(backup -> keys.encrypts() && has(backup, Standing.OTHER_KEY))
+                .collect(Collectors.groupingBy(
+                        backup -> backup.encrypted() ? "encrypted with key " + backup.keyId() : "not encrypted",
+                        TreeMap::new,
+                        Collectors.toList()));
+        return byKey.entrySet().stream()
+                .map(closed -> "the given key, %s, does not open the backups that are %s (%d, up to %s), so their moments are left out. %s"
+                        .formatted(
+                                keys.givenId(),
+                                closed.getKey(),
+                                closed.getValue().size(),
+                                closed.getValue().getLast().id(),
+                                closed.getValue().getLast().encrypted()
+                                        ? "Give that key, or find out who ran `backup change-key`"
+                                        : "Read those without a key"));
+    }
+
+    private DamageNotes.Noted noted() {
+        if (noted == null) {
+            noted = inventory.notes().read();
+        }
+        return noted;
     }
 }

@@ -1,5 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.protocol.Span;
+import io.stillframe.archive.format.EncryptionKey;
+
 import static io.stillframe.archive.History.full;
 import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,7 +38,7 @@ class DamageNotesTest {
         archive.verify(null, Runnable::run);
 
         assertThat(startsOfPeriods()).containsExactly(200L);
-        assertThat(withoutKey.verifiedContents().damaged()).containsOnlyKeys("full-100");
+        assertThat(withoutKey.view().damaged()).containsOnlyKeys("full-100");
 
         flip.run();
         archive.verify("full-100", Runnable::run);
@@ -61,7 +64,7 @@ class DamageNotesTest {
         History.flipABitOf(destination, "full-200");
         archive.verify(null, Runnable::run);
 
-        assertThat(withoutKey.verifiedContents().restorable())
+        assertThat(withoutKey.view().restorable())
                 .extracting(Period::to)
                 .containsExactly(300L);
         assertThat(archive.state(null, null, false).chain().ids()).containsExactly("full-100", "inc-100-300");
@@ -73,7 +76,60 @@ class DamageNotesTest {
         History.flipABitOf(destination, "full-200");
         archive.verify(null, Runnable::run);
 
+        assertThatThrownBy(() -> archive.state(null, null, false))
+                .hasMessageContainingAll("needs a damaged backup", "such as 100 ", "full-200");
+        assertThat(archive.state(null, null, true).chain().ids()).containsExactly("full-200");
+    }
+
+    @Test
+    void aNoteThatIsOutOfDateStopsNoRestore() {
+        history.backUp(archive, full(100), full(200));
+        History.flipABitOf(destination, "full-200");
+        archive.verify(null, Runnable::run);
+        History.flipABitOf(destination, "full-200");
+
         assertThat(archive.state(null, null, false).chain().ids()).containsExactly("full-200");
+    }
+
+    @Test
+    void aRestoreFindsAMissingFileThatNobodyHasNotedAndAStandbyStartsBeforeIt() {
+        history.backUp(archive, full(100), incremental(100, 150), incremental(150, 200), incremental(200, 250));
+        destination.files().keySet().removeIf(name -> name.contains("inc-150-200/") && name.endsWith(".data"));
+
+        assertThatThrownBy(() -> archive.states().toRestore(null, null, Span.ALL, false))
+                .hasMessageContainingAll("such as 150 ", "is missing");
+        assertThatThrownBy(() -> archive.states().toRestore(170L, null, Span.ALL, false))
+                .hasMessageContaining("such as 150 ");
+        assertThat(archive.states().toFollow(null, false).chain().asOf()).isEqualTo(150);
+    }
+
+    @Test
+    void theTimeThatIsNamedForADamagedManifestWorks() {
+        history.backUp(archive, full(100), incremental(100, 150), incremental(150, 200));
+        History.flipABitOf(destination, "inc-100-150");
+        archive.verify(null, Runnable::run);
+        destination.files().get(Layout.manifestOf("inc-150-200"))[40] ^= 1;
+
+        assertThatThrownBy(() -> archive.state(null, null, false)).hasMessageContaining("such as 100 ");
+        assertThat(archive.states().toFollow(null, false).chain().asOf()).isEqualTo(100);
+    }
+
+    @Test
+    void aKeyIsOfferedExactlyTheMomentsThatItOpens() {
+        Archive later = new Archive(destination, EncryptionKey.parse("2".repeat(64), "the next key"));
+        history.backUp(archive, full(100), incremental(100, 150));
+        history.backUp(later, incremental(120, 200), full(250));
+
+        View view = archive.view();
+
+        assertThat(view.restorable()).containsExactly(new Period(100, 150, History.CLUSTER));
+        assertThat(view.warnings()).singleElement().asString().contains("does not open");
+        assertThat(view.backups())
+                .extracting(view::standingOf)
+                .containsExactly(Standing.SOUND, Standing.SOUND, Standing.OTHER_KEY, Standing.OTHER_KEY);
+        assertThat(History.drain(archive.liveKeys(archive.state(140L, null, false).chain(), Span.ALL)))
+                .isEqualTo(history.stateAt(140));
+        assertThat(startsOfPeriods()).containsExactly(100L, 250L);
     }
 
     @Test
@@ -96,7 +152,7 @@ class DamageNotesTest {
                 archive, full(100), incremental(100, 120), incremental(120, 140), incremental(120, 220), full(200));
         archive.noteLostWrites(Set.of("inc-100-120", "inc-120-140"));
 
-        List<Period> offered = withoutKey.verifiedContents().restorable();
+        List<Period> offered = withoutKey.view().restorable();
 
         assertThat(offered).hasSize(2);
         LongStream.range(90, 230)
@@ -108,7 +164,7 @@ class DamageNotesTest {
     }
 
     private List<Long> startsOfPeriods() {
-        return withoutKey.verifiedContents().restorable().stream()
+        return withoutKey.view().restorable().stream()
                 .map(Period::from)
                 .toList();
     }

@@ -96,9 +96,9 @@ class EarlierReleasesTest {
         add(withKey, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_5.withSoundPast(true));
 
         assertThat(withKey.contents().restorable()).containsExactly(period(10 * SECOND, 20 * SECOND));
-        assertThat(withKey.contents().unproven()).isEmpty();
+        assertThat(withKey.view().unproven()).isEmpty();
         assertThat(archive.contents().restorable()).containsExactly(period(20 * SECOND, 20 * SECOND));
-        assertThat(archive.contents().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
+        assertThat(archive.view().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
     }
 
     @Test
@@ -106,7 +106,7 @@ class EarlierReleasesTest {
         add(archive, 12, Kind.FULL, 0, 12, OF_0_5);
         add(archive, 20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_5);
 
-        assertThat(archive.contents().unproven()).containsExactly(period(10 * SECOND, 12 * SECOND - 1));
+        assertThat(archive.view().unproven()).containsExactly(period(10 * SECOND, 12 * SECOND - 1));
         assertWholeAt(12);
         assertThatThrownBy(() -> archive.state(11 * SECOND, null, true)).hasMessageContaining("there are no keys");
     }
@@ -118,7 +118,7 @@ class EarlierReleasesTest {
                 spec(20, Kind.FULL_WITH_HISTORY, 10, 20, OF_0_5),
                 List.of(new Version(Key.of("restored"), 15 * SECOND, new byte[1])));
 
-        assertThat(archive.contents().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
+        assertThat(archive.view().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
         assertWholeAt(15);
         assertThatThrownBy(() -> archive.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
     }
@@ -133,11 +133,11 @@ class EarlierReleasesTest {
 
         assertThatThrownBy(() -> archive.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
         assertWholeAt(15);
-        assertThat(archive.verifiedContents().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
+        assertThat(archive.view().unproven()).containsExactly(period(10 * SECOND, 20 * SECOND - 1));
 
         add(archive, 30, Kind.FULL, 0, 12, OF_0_5.withSoundPast(true));
         assertWholeAt(14);
-        assertThat(archive.verifiedContents().unproven()).containsExactly(period(10 * SECOND, 12 * SECOND - 1));
+        assertThat(archive.view().unproven()).containsExactly(period(10 * SECOND, 12 * SECOND - 1));
     }
 
     @Test
@@ -146,7 +146,7 @@ class EarlierReleasesTest {
 
         assertThatThrownBy(() -> archive.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
         assertThatThrownBy(() -> archive.state(15 * SECOND, null, true)).hasMessageContaining("there are no keys");
-        assertThat(archive.verifiedContents().restorable()).containsExactly(period(20 * SECOND, 20 * SECOND));
+        assertThat(archive.view().restorable()).containsExactly(period(20 * SECOND, 20 * SECOND));
     }
 
     @Test
@@ -156,14 +156,11 @@ class EarlierReleasesTest {
         add(archive, 30, Kind.FULL, 0, 30, OF_0_7_0);
         delete(base);
 
-        Throwable refusal = catchThrowable(() -> archive.state(14 * SECOND, null, true));
-
-        KnownIssue.expectedToFail(
-                "a refusal", () -> assertThat(refusal).as("a refusal").isNotNull());
+        assertThatThrownBy(() -> archive.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
     }
 
     @Test
-    void aMergedFullOfAClusterThatWasEmptyIsRestoredWithOrWithoutItsInputs() {
+    void anEmptyFullThat070MergedIsRestoredOnlyWhileItsInputsShowThatItsClusterExisted() {
         String base = add(archive, 10, Kind.FULL, 0, 10, OF_0_7_0);
         String incremental = add(archive, 20, Kind.INCREMENTAL, 10, 20, OF_0_4);
         addMerged(base, 20, OF_0_7_0);
@@ -172,8 +169,8 @@ class EarlierReleasesTest {
         add(archive, 30, Kind.FULL, 0, 30, OF_0_7_0);
         delete(base, incremental);
 
-        assertWholeAt(20);
-        assertThat(archive.verifiedContents().unproven()).isEmpty();
+        assertThatThrownBy(() -> archive.state(20 * SECOND, null, true)).hasMessageContaining("there are no keys");
+        assertThat(archive.view().unproven()).containsExactly(period(20 * SECOND, 20 * SECOND));
     }
 
     @Test
@@ -183,7 +180,7 @@ class EarlierReleasesTest {
         delete(proof);
 
         assertWholeAt(14);
-        assertThat(archive.verifiedContents().unproven()).containsExactly(period(10 * SECOND, 14 * SECOND - 1));
+        assertThat(archive.view().unproven()).containsExactly(period(10 * SECOND, 14 * SECOND - 1));
     }
 
     @Test
@@ -193,10 +190,10 @@ class EarlierReleasesTest {
         assertThat(archive.list()).allMatch(BackupSummary::soundPast);
 
         assertThatThrownBy(() -> withKey.state(14 * SECOND, null, true)).hasMessageContaining("there are no keys");
-        assertThat(archive.verifiedContents().restorable()).containsExactly(period(20 * SECOND, 20 * SECOND));
+        assertThat(archive.view().restorable()).containsExactly(period(20 * SECOND, 20 * SECOND));
 
         add(withKey, 30, Kind.FULL_WITH_HISTORY, 10, 30, OF_0_5.withSoundPast(true));
-        assertThat(archive.verifiedContents().unproven()).isEmpty();
+        assertThat(archive.view().unproven()).isEmpty();
     }
 
     private void addMerged(String base, int asOf, Configuration configuration) {

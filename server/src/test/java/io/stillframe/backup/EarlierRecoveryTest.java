@@ -118,7 +118,7 @@ class EarlierRecoveryTest extends ClusterFixture {
                 List.of(new Version(Key.of("restored"), later, new byte[1])));
 
         assertThat(archive.contents().restorable()).containsExactly(new Period(later, later, recoveredId));
-        assertThat(archive.contents().unproven()).containsExactly(new Period(before, later - 1, recoveredId));
+        assertThat(archive.view().unproven()).containsExactly(new Period(before, later - 1, recoveredId));
         assertThatThrownBy(() -> archive.state(before, null, true)).hasMessageContaining("there are no keys");
     }
 

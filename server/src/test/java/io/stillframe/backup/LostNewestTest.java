@@ -51,6 +51,38 @@ class LostNewestTest extends ClusterFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void alsoAfterTheLogIsMadeAnew(boolean logIsLost) {
+        loseLaterFiles(false);
+        destination.files().keySet().removeIf(name -> logIsLost && name.startsWith(Layout.LOG));
+        archive.reindex();
+
+        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/")).hasMessageContainingAll(REFUSAL, "--as-of " + full);
+    }
+
+    @Test
+    void alsoAfterAnEarlierDeletion() {
+        archive.deletions().delete(Set.of(archive.list().getLast().id()), Long.MAX_VALUE, Runnable::run);
+        earlierFiles = Set.copyOf(destination.files().keySet());
+        cluster.completed(cluster.startIncremental());
+        loseLaterFiles(false);
+
+        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/")).hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    void aNewLogKeepsTheNewestBackupThatTheOldOneListedUntilItIsDeleted() {
+        String lost = archive.list().getLast().id();
+        destination.files().keySet().removeIf(name -> name.contains(lost));
+        archive.reindex();
+
+        assertThatThrownBy(() -> archive.state(null, null, false)).hasMessageContainingAll(lost, "such as " + full);
+
+        archive.deletions().delete(Set.of(lost), Long.MAX_VALUE, Runnable::run);
+        assertThat(cluster.completed(cluster.startReplace(NEWEST, "key/")).asOf()).isEqualTo(full);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void alsoIfTheyWereRounds(boolean dropped) {
         saveRounds(dropped);
         loseLaterFiles(true);

@@ -1,5 +1,9 @@
 package io.stillframe.backup;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.stillframe.archive.destination.Layout;
+
 import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -149,6 +153,77 @@ class StandbyTest extends ClusterFixture {
         awaitReached(next);
         assertThat(standby.status().warnings()).isEmpty();
         assertPromotesTo(next, false);
+    }
+
+    enum Harm {
+        MISSING_FILE,
+        WRONG_BIT,
+        DAMAGED_MANIFEST,
+        UNREADABLE_FILE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itAppliesTheSoundIncrementalsBeforeABadOne(Harm harm) {
+        standby.call(new JobCalls.PauseJob(job.job()));
+
+        assertStopsBeforeABadIncremental(harm);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void alsoAfterAGap(Harm harm) {
+        standby.call(new JobCalls.PauseJob(job.job()));
+        cluster.load(50, 7);
+        cluster.completed(cluster.startFull());
+
+        assertStopsBeforeABadIncremental(harm);
+    }
+
+    @Test
+    void itGoesOnOnceTheBadOneIsMended() {
+        standby.call(new JobCalls.PauseJob(job.job()));
+        JobInfo sound = changeAndBackUp(0);
+        JobInfo bad = changeAndBackUp(1);
+        JobInfo last = changeAndBackUp(2);
+        History.flipABitOf(destination, bad.id());
+        archive.verify(null, Runnable::run);
+        standby.call(new JobCalls.ResumeJob(job.job()));
+        awaitReached(sound);
+        pass(20);
+
+        History.flipABitOf(destination, bad.id());
+
+        assertPromotesTo(last, false);
+    }
+
+    private void assertStopsBeforeABadIncremental(Harm harm) {
+        changeAndBackUp(0);
+        JobInfo sound = changeAndBackUp(1);
+        cluster.write(List.of(key(0), key(KEYS - 1)), 33);
+        JobInfo bad = changeAndBackUp(2);
+        changeAndBackUp(3);
+        String file = destination.files().keySet().stream()
+                .filter(name -> name.contains(bad.id()) && name.endsWith(".data"))
+                .findFirst()
+                .orElseThrow();
+        switch (harm) {
+            case MISSING_FILE -> destination.files().remove(file);
+            case WRONG_BIT -> destination.files().get(file)[5] ^= 1;
+            case DAMAGED_MANIFEST -> destination.files().get(Layout.manifestOf(bad.id()))[40] ^= 1;
+            case UNREADABLE_FILE ->
+                destination.beforeEachCall((_, name) -> {
+                    if (name.equals(file)) {
+                        throw MemoryDestination.outage();
+                    }
+                });
+        }
+
+        standby.call(new JobCalls.ResumeJob(job.job()));
+        pass(120);
+
+        assertThat(standby.status().warnings()).anyMatch(warning -> warning.contains("the standby"));
+        assertPromotesTo(sound, true);
     }
 
     @Test

@@ -29,11 +29,11 @@ public record Piece(
     }
 
     /** Whether it may hold versions of this key or of later ones. */
-    boolean reaches(Key key) {
+    public boolean reaches(Key key) {
         return endsOpen() || Positions.compare(end, Cursor.at(key)) > 0;
     }
 
-    boolean isWithin(Span span) {
+    public boolean isWithin(Span span) {
         return !start.key().isBefore(span.start())
                 && (span.end().isEmpty() || (!endsOpen() && Positions.compare(end, Cursor.at(span.end())) <= 0));
     }

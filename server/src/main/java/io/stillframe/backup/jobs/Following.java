@@ -1,5 +1,8 @@
 package io.stillframe.backup.jobs;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param problem why it last failed to go on, until it has gone on
  * @param needsKey whether the problem is a key that this cluster lacks
  * @param failures how many rounds in a row have failed
+ * @param carefulBefore until it has reached this time, each round is as short as can be, since a longer one has failed
+ * @param suspects the backups that have failed it twice, and that it goes round if it can
  */
 public record Following(
         int rounds,
@@ -19,8 +24,16 @@ public record Following(
         Promotion promotion,
         @Nullable String problem,
         boolean needsKey,
-        int failures) {
-    static final Following START = new Following(0, null, Promotion.NONE, null, false, 0);
+        int failures,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long carefulBefore,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> suspects) {
+    private static final int SUSPECTS_MAX = 64;
+
+    static final Following START = new Following(0, null, Promotion.NONE, null, false, 0, 0, List.of());
+
+    public Following {
+        suspects = Objects.requireNonNullElse(suspects, List.of());
+    }
 
     /** What an operator has asked for. It only ever moves down this list. */
     public enum Promotion {
@@ -35,11 +48,11 @@ public record Following(
         CHANGES,
         /** Compares every key with a chain that starts from a full backup. */
         COMPARISON,
-        /** Undoes a round that cannot be finished, from this cluster's own history. */
+        /** Undoes a round that cannot be finished, from this cluster's own history, before the keys open or a shorter round. */
         REVERSAL,
         /** Deletes the keys that had expired by its time, which this cluster's time has yet to reach. The keys stay exact. */
         EXPIRY,
-        /** The last try failed, so the round must be planned again, to its time or a later one. */
+        /** The last try failed, so the round must be planned again, or be undone. */
         UNPLANNED
     }
 
@@ -67,11 +80,37 @@ public record Following(
     }
 
     Following beginning(Round next) {
-        return new Following(rounds + 1, next, promotion, problem, needsKey, failures);
+        return new Following(rounds + 1, next, promotion, problem, needsKey, failures, carefulBefore, suspects);
     }
 
     Following caughtUp() {
-        return new Following(rounds, null, promotion, null, false, 0);
+        if (round != null && round.way() == Way.REVERSAL && !round.last()) {
+            return new Following(rounds, null, promotion, problem, needsKey, failures, carefulBefore, suspects);
+        }
+        List<String> left = suspects.stream()
+                .filter(id -> round == null || !round.chain().contains(id))
+                .toList();
+        return new Following(rounds, null, promotion, null, false, 0, carefulBefore, left);
+    }
+
+    boolean isCarefulAt(long reached) {
+        return reached < carefulBefore;
+    }
+
+    /** Draws the lesson from the failure of its round, which began at that time. One failure may be chance. */
+    Following blaming(long reached) {
+        if (round == null || round.chain().isEmpty()) {
+            return this;
+        }
+        if (round.chain().size() > 1 && !isCarefulAt(reached)) {
+            long before = round.way() == Way.CHANGES ? round.asOf() : reached + 1;
+            return new Following(rounds, round, promotion, problem, needsKey, failures, before, suspects);
+        }
+        List<String> blamed = Stream.concat(round.chain().stream().limit(failures > 0 ? 1 : 0), suspects.stream())
+                .distinct()
+                .limit(SUSPECTS_MAX)
+                .toList();
+        return new Following(rounds, round, promotion, problem, needsKey, failures, carefulBefore, blamed);
     }
 
     Following stoppedBy(String reason, boolean forKey) {
@@ -79,11 +118,11 @@ public record Following(
                 ? null
                 : new Round(Way.UNPLANNED, List.of(), round.furthest(), false);
         boolean roundFailed = round != null && round.way() != Way.UNPLANNED;
-        return new Following(rounds, unplanned, promotion, reason, forKey, roundFailed ? failures + 1 : failures);
+        return new Following(rounds, unplanned, promotion, reason, forKey, roundFailed ? failures + 1 : failures, carefulBefore, suspects);
     }
 
     Following promoted(Promotion asked) {
         return new Following(
-                rounds, round, asked.compareTo(promotion) > 0 ? asked : promotion, problem, needsKey, failures);
+                rounds, round, asked.compareTo(promotion) > 0 ? asked : promotion, problem, needsKey, failures, carefulBefore, suspects);
     }
 }

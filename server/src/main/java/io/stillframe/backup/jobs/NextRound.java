@@ -1,84 +1,65 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.archive.Archive;
+import io.stillframe.runtime.Futures;
+import io.stillframe.protocol.Timestamps;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.List;
+import io.stillframe.archive.format.Configuration;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.archive.Follower;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.archive.format.Window;
+import io.stillframe.archive.Chain;
+import java.util.Optional;
+import io.stillframe.archive.destination.ArchiveException;
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
-import io.stillframe.archive.Follower;
-import io.stillframe.archive.IncompleteBackups;
-import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.format.Configuration;
-import io.stillframe.archive.format.Window;
 import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
 import io.stillframe.backup.jobs.Following.Way;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.StillframeException;
-import io.stillframe.protocol.Timestamps;
-import io.stillframe.runtime.Futures;
-import java.util.Optional;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import io.stillframe.archive.Follower.Search;
 
-/** What a {@link Standby} does next, and the newest configuration in the backups that it will read. */
+/**
+ * What a {@link Standby} does next, and the newest configuration in the backups that it will read.
+ *
+ * <p>A failed round does not tell which of its backups is at fault. So the standby then takes the shortest steps that there
+ * are, until one fails alone. It goes round that backup if it can, and otherwise keeps trying it.
+ */
 record NextRound(Round round, @Nullable Configuration configuration) {
     /** Bounds the work that a new coordinator repeats, and the files that a lane has open. */
     private static final int BACKUPS_MAX = 32;
 
-    /**
-     * Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer.
-     *
-     * @param upgraded whether every node knows {@link Round#triedTo}
-     */
-    static Optional<NextRound> find(Archive archive, RestorePlan plan, boolean acceptsIncomplete, boolean upgraded) {
+    /** Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer. */
+    static Optional<NextRound> find(Archive archive, RestorePlan plan, boolean acceptsIncomplete) {
         Following following = plan.following();
         String source = requireNonNull(plan.source().cluster());
-        // Some keys may be at an unfinished round's time already, and only a round that gets as far covers them all.
-        long least =
-                following.round() == null ? plan.asOf() + 1 : following.round().asOf();
         boolean promoted = following.promotion() != Promotion.NONE;
         Follower.Latest latest = archive.follower().latest(source, plan.asOf(), !promoted);
-        long newest = latest.contents().newestAsOf(source);
         Optional<String> doubt = latest.doubt().or(() -> doubtAboutOwner(archive, source));
-        if (newest < least && doubt.isPresent()) {
+        if (latest.asOf() <= plan.asOf() && doubt.isPresent()) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }
-        if (newest < least && following.round() == null) {
+        if (latest.asOf() <= plan.asOf() && following.round() == null) {
             return Optional.empty();
         }
-        boolean mayOpen = promoted && doubt.isEmpty();
-        Chain changes = archive.follower().following(source, plan.asOf(), BACKUPS_MAX, least, !promoted);
-        // One that an earlier release started on such backups goes on with them.
-        IncompleteBackups incomplete = latest.contents().incomplete();
-        Consumer<Chain> requireWhole =
-                acceptsIncomplete || plan.source().mayLackKeys() ? _ -> {} : incomplete::requireNoneIn;
-        boolean changesSuffice = changes != null && changes.asOf() >= least;
-        boolean changesInDoubt = changes != null && incomplete.firstIn(changes).isPresent();
-        // Another try at the incrementals costs far less, so only a second failure turns to a newer full backup.
-        // From then on the two take turns, since either may be the damaged one.
-        boolean fullsTurn = following.failures() > 1 && following.failures() % 2 == 0;
-        Window held = new Window(plan.asOf(), following.round() == null ? plan.asOf() : least);
-        boolean pastLoss = changes != null && archive.follower().keepLostWrites(changes, held);
-        if (!changesSuffice || changesInDoubt || fullsTurn || pastLoss) {
-            Chain first = archive.follower().newestChain(source, !mayOpen);
-            // Otherwise an earlier full leads on by the same incrementals.
-            long fullsAfter = pastLoss ? 0 : plan.asOf();
-            if (first.asOf() >= least && first.backups().getFirst().asOf() > fullsAfter) {
-                requireWhole.accept(first);
-                int turn = following.failures() / 2 - (changesSuffice ? 1 : 0);
-                Chain other = turn > 0 && upgraded ? archive.follower().inTurnWith(first, fullsAfter, turn) : first;
-                // Its keys may be the last sound copy of their time, so they never give way to older ones.
-                Chain chain = other.asOf() > plan.asOf() ? other : first;
-                return Optional.of(of(archive, Way.COMPARISON, chain, mayOpen && chain.asOf() >= first.asOf(), least));
-            }
-        }
-        if (changes == null || !changesSuffice || pastLoss) {
+        // One that an earlier release started on incomplete backups goes on with them.
+        boolean accepts = acceptsIncomplete || plan.source().mayLackKeys();
+        Planner planner = new Planner(archive, plan, promoted && doubt.isEmpty() ? latest.asOf() : Long.MAX_VALUE);
+        Search search = new Search(source, plan.asOf(), !promoted, accepts, Set.copyOf(following.suspects()));
+        Optional<NextRound> next = planner.onward(search.accepting(false))
+                .or(() -> accepts ? planner.onward(search) : Optional.empty())
+                .or(() -> planner.again(search.avoidingNone()));
+        if (next.isEmpty()) {
+            archive.follower().requireNextIsOpen(search);
+            archive.follower().requireNewestIsOpen(search);
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE,
-                    "the collection's backups do not lead on to " + Timestamps.format(Math.max(least, newest)));
+                    "the collection's backups do not lead on to "
+                            + Timestamps.format(Math.max(planner.least, latest.asOf())));
         }
-        requireWhole.accept(changes);
-        return Optional.of(of(archive, Way.CHANGES, changes, mayOpen && changes.asOf() >= newest, least));
+        return next;
     }
 
     private static Optional<String> doubtAboutOwner(Archive archive, String source) {
@@ -91,9 +72,77 @@ record NextRound(Round round, @Nullable Configuration configuration) {
         }
     }
 
-    private static NextRound of(Archive archive, Way way, Chain chain, boolean last, long least) {
-        return new NextRound(
-                new Round(way, chain.ids(), chain.asOf(), last, chain.asOf() < least ? least : 0),
-                archive.configurationOf(chain));
+    private static final class Planner {
+        private final Archive archive;
+        private final Follower follower;
+        private final Following following;
+        private final long reached;
+
+        /** Some keys may be at an unfinished round's time already, and only changes that get as far cover them all. */
+        private final long least;
+
+        /** The keys open after a round that gets this far. */
+        private final long opensAt;
+
+        /** An earlier full leads on by the same incrementals, and is of use only if the keys have writes that were lost. */
+        private long fullsAfter;
+
+        Planner(Archive archive, RestorePlan plan, long opensAt) {
+            this.archive = archive;
+            this.follower = archive.follower();
+            this.following = plan.following();
+            this.reached = plan.asOf();
+            this.least = following.round() == null ? reached + 1 : following.round().asOf();
+            this.opensAt = opensAt;
+            this.fullsAfter = reached;
+        }
+
+        /** With backups that nothing is known against. Changes cost far less than a comparison, however short they fall. */
+        Optional<NextRound> onward(Search search) {
+            boolean careful = following.isCarefulAt(reached);
+            return byChanges(search, careful).or(() -> {
+                if (following.problem() == null) {
+                    // So that the standby first looks for a changed key.
+                    follower.requireNextIsOpen(search.accepting(true));
+                }
+                return byComparison(search, 0, careful);
+            });
+        }
+
+        /** With those that have failed. They take turns, since any may be mended. */
+        Optional<NextRound> again(Search search) {
+            Optional<NextRound> changes = byChanges(search, true);
+            return changes.isPresent() && following.failures() % 2 == 0
+                    ? changes
+                    : byComparison(search, following.failures() / 2, true).or(() -> changes);
+        }
+
+        private Optional<NextRound> byChanges(Search search, boolean careful) {
+            Chain listed = follower.following(search, careful ? 1 : BACKUPS_MAX, careful ? 0 : least);
+            if (listed == null) {
+                return Optional.empty();
+            }
+            Chain changes = follower.withTheirFiles(listed);
+            boolean undoes = changes.asOf() < least;
+            if (follower.keepLostWrites(changes, new Window(reached, following.round() == null || undoes ? reached : least))) {
+                fullsAfter = 0;
+                return Optional.empty();
+            }
+            return Optional.of(
+                    undoes
+                            ? new NextRound(new Round(Way.REVERSAL, List.of(), reached, false, least), null)
+                            : of(Way.CHANGES, changes));
+        }
+
+        private Optional<NextRound> byComparison(Search search, int turn, boolean careful) {
+            return Optional.ofNullable(follower.fromFull(search, fullsAfter, turn, careful))
+                    .map(chain -> of(Way.COMPARISON, chain));
+        }
+
+        private NextRound of(Way way, Chain chain) {
+            return new NextRound(
+                    new Round(way, chain.ids(), chain.asOf(), chain.asOf() >= opensAt, chain.asOf() < least ? least : 0),
+                    archive.configurationOf(chain));
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.backup.api.RestoreMode;
+
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
@@ -21,12 +23,16 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
     /** A key beyond this that grows too long is found only by the load, which then takes its rows back. */
     private static final long RENAMING_TRIED_BYTES = 64 << 20;
 
-    /** Reads only manifests. */
+    /** Reads manifests and catalogs, and data only of a backup that is noted as damaged. */
     static Archive.State choose(Archive archive, Order order, RestoringCluster cluster) {
-        Archive.State state = archive.state(
-                order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
-                order.collection().cluster(),
-                order.acceptsIncomplete());
+        String source = order.collection().cluster();
+        Archive.State state = order.mode() == RestoreMode.FOLLOW
+                ? archive.states().toFollow(source, order.acceptsIncomplete())
+                : archive.states().toRestore(
+                        order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
+                        source,
+                        Renaming.orNone(order.renaming()).sourceOf(order.span()),
+                        order.acceptsIncomplete());
         cluster.requireMeant(state.chain(), order, archive);
         if (order.asOf() == JobCalls.NEWEST) {
             archive.requireNoneLost(state.chain(), cluster.savedThrough(state.chain(), order.collection()));

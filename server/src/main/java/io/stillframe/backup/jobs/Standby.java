@@ -1,5 +1,8 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.ErrorCode;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -40,14 +43,16 @@ import org.jspecify.annotations.Nullable;
  * finished, widened or undone before the keys open. Each round raises the fence with a new token, so that a load which
  * a frozen node sends late cannot put an older value over a newer one.
  *
- * <p>Nothing fails a standby, since that would erase it. After a gap or a damaged incremental it waits, says why, and
- * goes on from the next full backup by comparing every key. It also compares if its source has lost writes that it may hold.
+ * <p>Nothing fails a standby, since that would erase it. It goes as far as sound backups lead, and then waits and says why.
+ * It goes on from a later full backup by comparing every key. It also compares if its source has lost writes that it may hold.
  * It takes up a changed key from the path that its source uses. The designs that lost are in journal/standby.md.
  */
 final class Standby {
     private static final Duration POLL_PAUSE = Duration.ofSeconds(1);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration STUCK_CHECK_PAUSE = Duration.ofSeconds(5);
+    private static final int STUCK_CHECKS = 3;
     private static final Duration SLOW_ROUND = Duration.ofSeconds(30);
 
     private static final Duration LAG_WORTH_WAITING = Duration.ofSeconds(3);
@@ -89,7 +94,7 @@ final class Standby {
     /** A backup that is refused may be one that a later key opens, which this cluster may have been given already. */
     private CompletableFuture<Job> afterFailure(Job job, Throwable failure) {
         Trouble trouble = Trouble.of(failure);
-        Job stopped = job.with(job.following().stoppedBy(trouble.reason(), false));
+        Job stopped = job.with(job.following().blaming(job.asOf()).stoppedBy(trouble.reason(), false));
         if (!trouble.fatal()) {
             return completedFuture(stopped);
         }
@@ -172,7 +177,7 @@ final class Standby {
             case UNPLANNED -> throw Invariants.broken("only a planned round is applied");
         };
         return fences.walk(span -> fence.raiseAbove(span, plan.baselineAt()))
-                .thenCompose(_ -> fences.dispatch(work))
+                .thenCompose(_ -> round.chain().isEmpty() ? fences.dispatch(work) : unlessStuck(job, run, fences.dispatch(work)))
                 .thenCompose(_ -> {
                     Job reached = job.with(plan.caughtUpTo(round.asOf()));
                     if (round.way() == Way.EXPIRY) {
@@ -201,6 +206,34 @@ final class Standby {
                 .thenCompose(_ -> run.isStopped() ? completedFuture(exact) : open(exact, run));
     }
 
+    /**
+     * Nodes wait for ever for a file that the store refuses or fails to serve, as they do for an outage. If the rest of the
+     * collection can be read meanwhile, the round fails instead, so that the sound backups before that file are applied.
+     */
+    private CompletableFuture<Boolean> unlessStuck(Job job, PhaseRun run, CompletableFuture<Boolean> work) {
+        CompletableFuture<Boolean> result = work.copy();
+        watch(job, run, result, 0);
+        return result;
+    }
+
+    private void watch(Job job, PhaseRun run, CompletableFuture<Boolean> work, int strikes) {
+        term.cluster().loop().schedule(STUCK_CHECK_PAUSE, () -> {
+            if (work.isDone() || run.isStopped() || term.leader().ended().isDone()) {
+                return;
+            }
+            String reason = run.outage().reason();
+            if (reason == null || !run.outage().hasLasted(STUCK_CHECK_PAUSE)) {
+                watch(job, run, work, 0);
+            } else if (strikes >= STUCK_CHECKS) {
+                work.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, reason));
+            } else {
+                term.archives()
+                        .run(job.order().collection(), Archive::requireExists)
+                        .whenComplete((_, failure) -> watch(job, run, work, failure == null ? strikes + 1 : 0));
+            }
+        });
+    }
+
     private CompletableFuture<Job> awaitRound(Job job, PhaseRun run) {
         run.waitFor("the collection's next backup");
         CompletableFuture<Job> next = new CompletableFuture<>();
@@ -217,9 +250,8 @@ final class Standby {
         Loop loop = term.cluster().loop();
         OpenCollection collection = collections.computeIfAbsent(
                 job.id(), _ -> new OpenCollection(term.archives(), job.order().collection()));
-        boolean upgraded = term.cluster().hasReached(Release.V0_7_1);
         CompletableFuture<Optional<NextRound>> asked = collection.call(
-                archive -> NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), upgraded));
+                archive -> NextRound.find(archive, job.restore(), job.order().acceptsIncomplete()));
         unlessStalled(collection, asked).whenComplete((found, failure) -> {
             if (failure != null) {
                 // A reading that has only stalled leaves its manifests to the next one.
@@ -247,7 +279,7 @@ final class Standby {
     private CompletableFuture<Job> begin(Job job, PhaseRun run, NextRound found) {
         Following following = job.following();
         Job next = job.with(following.beginning(found.round()));
-        if (!run.isStopped() && job.order().restoresAllKeys()) {
+        if (!run.isStopped() && job.order().restoresAllKeys() && found.round().way() != Way.REVERSAL) {
             inheritance.expect(job, found.configuration());
         }
         return following.round() != null

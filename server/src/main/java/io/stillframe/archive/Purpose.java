@@ -1,0 +1,51 @@
+package io.stillframe.archive;
+
+import java.util.Set;
+import java.util.List;
+
+import static io.stillframe.archive.Standing.BUILT_ON_LOST_WRITES;
+import static io.stillframe.archive.Standing.DAMAGED_DATA;
+import static io.stillframe.archive.Standing.DAMAGED_MANIFEST;
+import static io.stillframe.archive.Standing.HOLDS_LOST_WRITES;
+import static io.stillframe.archive.Standing.LEAVING;
+import static io.stillframe.archive.Standing.MAY_LACK_KEYS;
+import static io.stillframe.archive.Standing.OTHER_KEY;
+import static io.stillframe.archive.Standing.UNLISTED;
+import static io.stillframe.archive.Standing.UNREADABLE;
+
+import java.util.EnumSet;
+
+/** What backups are wanted for, as the standings that make one unfit. This is the only table of such rules. */
+record Purpose(Set<Standing> barred) {
+    /** A deletion must spare all that may be sound. */
+    static final Purpose KEEPING = new Purpose(EnumSet.of(DAMAGED_MANIFEST));
+
+    /** Whatever has a manifest to read. */
+    static final Purpose READING = KEEPING.barring(UNREADABLE);
+
+    /** A new backup follows these, and they may take the place of others once they have been read back. */
+    static final Purpose BUILDING = READING.barring(LEAVING, UNLISTED);
+
+    /** The cluster may let go of the history that these cover. */
+    static final Purpose VOUCHING = BUILDING.barring(DAMAGED_DATA, BUILT_ON_LOST_WRITES, HOLDS_LOST_WRITES);
+
+    static final Purpose RESTORING = READING.barring(DAMAGED_DATA, BUILT_ON_LOST_WRITES, OTHER_KEY);
+
+    /** A standby has no operator at hand to accept a doubt. */
+    static final Purpose FOLLOWING = RESTORING.barring(MAY_LACK_KEYS);
+
+    /** A repair reaches back beyond a restore's chain only through backups that are in no doubt. */
+    static final Purpose REACHING_BACK = FOLLOWING.barring(HOLDS_LOST_WRITES);
+
+    Purpose barring(Standing... more) {
+        Set<Standing> all = EnumSet.copyOf(barred);
+        all.addAll(List.of(more));
+        return new Purpose(all);
+    }
+
+    Purpose tolerating(Standing... fewer) {
+        Set<Standing> left = EnumSet.copyOf(barred);
+        List.of(fewer).forEach(left::remove);
+        return new Purpose(left);
+    }
+}
