@@ -23,7 +23,7 @@ lazily, with the first load that a range sees, would spare idle ranges a log ent
 is abandoned, whose late loads would reach the ranges that its successor had no reason to touch.
 
 **A round that fails** cannot simply be dropped. The next must reach at least as far, or keys that changed in between
-would stay ahead.
+would stay ahead. To go less far, the standby [first undoes it](bugs/standby-drops-sound-incrementals.md).
 
 **Promotion without the collection.** The collection may be in the region that was lost. A half-done round is then
 undone from the standby's own history, which the round protects.

@@ -26,7 +26,9 @@ A listing reads the manifests of the fulls that reach into it.
 `EarlierReleasesTest` has both, and sound merged fulls with and without their inputs. **Cost:** while its base is listed, an empty full that 0.7.0 merged of a moment between the
 founding and the first backup is refused, as that moment of the base is.
 
-**Open** once the base is deleted or damaged (`alsoOnceItsBaseIsDeleted` is expected to fail). Take two clusters of 0.7.0 that have never held a key, one formed before a moment and one after it. Take a full with
-history of each, merge that moment, and delete the base. What is left differs only in ids: the merged id holds a hash of the base's, and neither manifest nor configuration dates the
-founding. So a reader must restore both or refuse both. It restores them, because that is also what pruning leaves of every sound empty cluster, while the wrong one
-takes a merge by hand of a time before the cluster. Ignoring all merged ids would refuse the sound ones.
+**A third fix,** for when the base is deleted or damaged. Take two clusters of 0.7.0 that have never held a key, one formed before a moment and one after it. Take a full with
+history of each, merge that moment, and delete the base. What is left differs only in ids, so a reader must restore both or refuse both. It used to restore both, because that is also
+what pruning leaves of every sound empty cluster. That was the wrong choice: an empty state is of no use to anybody, and a false one can replace live keys.
+A merged full's id now never proves anything. A new merge always sets `formed`, since none begins at a moment in doubt.
+
+**Cost of that.** A moment without any key, in a full that 0.7.0 merged, is refused once its inputs are gone. `EarlierReleasesTest.alsoOnceItsBaseIsDeleted` and the test after it show both.

@@ -21,6 +21,18 @@ once every node runs 0.7.1. `LostNewestTest.alsoIfTheyWereRounds` shows both, an
 
 **Cost of that.** One row for each of 32 dropped schedules. The needless refusal above can also follow a deletion of rounds while a fold is under way. Nothing was timed.
 
-**Open** for other readers, such as a new cluster after a disaster: the files are those of a sound collection at an earlier time, so no fix is possible.
-`LostNewestTest.aNewClusterDoesNotTakeTheEarlierStateForTheNewest` is expected to fail. Nor is anything refused under another URI, once the job's row has expired
-and no schedule remembers the time, or if the log no longer has the newest backup's own entry, as after `backup reindex`. `backup verify` names any data that is left.
+**Fourth fix.** The refusal needed the log to prove that nothing had been deleted, and `backup reindex` wiped that proof: the restore exited with 0 and 100 of 150 keys.
+The burden is now the other way round. `backup delete` leaves a note when it removes a cluster's newest backup, and without one the restore is refused.
+
+| Place of the record | Verdict |
+|---|---|
+| The highest deleted time, in each entry of the log | Version 0.7.1 drops the field, and a lost log loses it. Folding also deletes rounds up to the newest time, which would excuse the loss of their replacement |
+| **An empty file beside the notes of damage** | Chosen. It outlasts any log, and goes back with a snapshot |
+
+Three more ways to the same answer are closed. `backup reindex` keeps listing a newest backup whose files are all gone. The row of a collection's newest job no longer expires, for 32 collections.
+And a collection is known by its id as well as its URI, so another mount point or an older copy needs `--as-of` too.
+
+**Cost of that.** A needless refusal, which names the time to give, after 0.7.1 deleted the newest backup, or after a deletion that was cut short.
+
+**Open** for a cluster that never saw those backups, such as a new one after a disaster: the files are those of a sound collection at an earlier time, so no fix is possible.
+`LostNewestTest.aNewClusterDoesNotTakeTheEarlierStateForTheNewest` is expected to fail. `backup verify` names any data that is left.

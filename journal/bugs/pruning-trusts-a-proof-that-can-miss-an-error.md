@@ -19,9 +19,7 @@ and the two after it.
 
 **Cost.** Pruning also reads the older full and the incrementals since, so over twice the bytes, and hashes both sides. Such a task reserves 16 MiB on a node, not 3.
 
-**Open.** If an *incremental* lacks such a version, the merge equals its inputs and is still proved. Those moments are as wrong without the merge, and pruning
-takes no right copy of them. `MergingScheduleTest.aFullThatLacksAVersionIsNotProvedThoughItsKeyHasBeenOverwrittenSince` is still expected to fail.
-Only the cluster has that version, and only until it collects it.
+**What that left.** If an *incremental* lacked such a version, the merge equalled its inputs and was still proved. Only the cluster has that version, and only until it collects it.
 
 **An attempt that failed.** We built a pass that samples at the merged full's own moment, with the cluster holding that history, and ran it in the simulator.
 
@@ -39,3 +37,20 @@ These options were not built:
 |---|---|
 | A fingerprint of the cluster at each merged full's moment | The nodes would read every key for every full, which merging promises to spare them. `--fingerprint` with `backup verify` does this |
 | Pruning on the comparison alone, which would come sooner | An incremental's error in a live key would then cost the last right state, before any pass could find it |
+
+**Second fix.** An export's second reading already compares every version, as a CRC-32C of each page. That number was thrown away. Now the pages' CRCs are joined into one for each piece.
+The exporter stores no file whose blocks do not add up to it, and the catalog keeps it. Whoever reads a whole piece compares it again: `backup verify`, a read-back, and a merge, which reads the
+whole of each piece that its slices cut. A merge of such an incremental therefore fails at once, and the schedule exports a full.
+
+| Option | Verdict |
+|---|---|
+| Have the second replica return a sum of its versions' hashes | A hash of every version on two nodes and in each read-back, and a new message that must wait for the upgrade |
+| **Join the CRCs that it confirms already** | Chosen. Blocks hold versions in the encoding of pages, so a reader needs no decoding. Nothing new is sent, and 0.7.1 skips the catalog's new field |
+| Compare in the audit's pass | It comes up to a month later, and does not read the overwritten versions |
+
+**Cost of that.** One more CRC-32C over exported and restored bytes, and five bytes for each piece. A merge reads a piece twice if it lies across a slice's end. Nothing was timed.
+
+**Not covered.** Backups of earlier releases, and an error that two replicas make alike. A piece from which expired versions were left out has the writer's own checksum.
+
+**Tests.** `ConfirmedChecksumTest`, `WrongVersionsTest`, and `MergingScheduleTest.noFullIsMergedFromAnIncrementalThatLacksAVersionThoughItsKeyHasBeenOverwrittenSince`.
+That one used to plant its error by writing a whole new backup. It now keeps the confirmed checksum, as a faulty writer would.

@@ -259,7 +259,7 @@ public final class Archive implements AutoCloseable {
                 && notes().givenUpThrough(newest.backups().getFirst().clusterId()) < savedThrough) {
             throw ArchiveException.refused("the collection has lost its newest backups, which reached "
                     + RestorableTimes.describe(savedThrough)
-                    + ". Check that the right share is mounted, or replace them"
+                    + ", or is an older copy. Check that the right share is mounted, or replace them"
                     + " from a copy. To restore the newest state that is left, add --as-of " + newest.asOf());
         }
     }

@@ -136,11 +136,12 @@ class LostNewestTest extends ClusterFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norAreThoseThatAnOlderCopyElsewhereLacks(boolean dropped) {
+    void anOlderCopyElsewhereNeedsATimeThoughItLacksOnlyRounds(boolean dropped) {
         saveRounds(dropped);
         loseLaterFiles(false);
 
-        cluster.completed(startReplaceFromCopy());
+        assertThatThrownBy(() -> startReplaceFromCopy(NEWEST)).hasMessageContaining(REFUSAL);
+        cluster.completed(startReplaceFromCopy(archive.list().getLast().asOf()));
 
         assertThat(cluster.contents()).hasSize(10).allMatch(row -> row.value().length == 2);
     }
@@ -182,10 +183,22 @@ class LostNewestTest extends ClusterFixture {
     }
 
     @Test
-    void norIsOneThatAnOlderCopyElsewhereLacks() {
+    void anOlderCopyElsewhereNeedsATime() {
         loseLaterFiles(false);
 
-        assertThat(cluster.completed(startReplaceFromCopy()).asOf()).isEqualTo(full);
+        assertThatThrownBy(() -> startReplaceFromCopy(NEWEST)).hasMessageContainingAll(REFUSAL, "--as-of " + full);
+    }
+
+    @Test
+    void theClusterRemembersThemAfterOtherJobsHaveExpired() {
+        for (int job = 0; job < 502; job++) {
+            cluster.completed(cluster.call(new JobCalls.StartFingerprint(cluster.newRequestId(), NEWEST)));
+        }
+        pass(5);
+        loseLaterFiles(false);
+
+        assertThat(cluster.call(new JobCalls.ListJobs()).jobs()).noneMatch(job -> job.asOf() == full);
+        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/")).hasMessageContaining(REFUSAL);
     }
 
     @Test
@@ -215,9 +228,9 @@ class LostNewestTest extends ClusterFixture {
         pass(5);
     }
 
-    private JobInfo startReplaceFromCopy() {
+    private JobInfo startReplaceFromCopy(long asOf) {
         return cluster.call(new JobCalls.ReplaceKeys(
-                new JobCalls.StartRestore(cluster.newRequestId(), "/copy", null, NEWEST, Key.of("key/"))));
+                new JobCalls.StartRestore(cluster.newRequestId(), "/copy", null, asOf, Key.of("key/"))));
     }
 
     private void loseLaterFiles(boolean dataStays) {

@@ -1,5 +1,8 @@
 package io.stillframe.backup.jobs;
 
+import java.util.Comparator;
+import java.util.stream.Collectors;
+
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.export.DestinationCheck;
@@ -25,6 +28,7 @@ final class Janitor {
     private static final Duration SWEEP_RETRY = Duration.ofMinutes(1);
     private static final Duration KEEP_ROWS_FOR = Duration.ofDays(14);
     private static final int ENDED_ROWS_MAX = 500;
+    private static final int WITNESSES_MAX = 32;
 
     private final Term term;
     private final JobStore store;
@@ -32,6 +36,7 @@ final class Janitor {
     private final Set<String> urisBeingSwept = new HashSet<>();
     private final Chore<Job> chore = new Chore<>(job -> "clearing up after job " + job.id(), this::clearUp);
     private int surplusRows;
+    private Set<Long> witnesses = Set.of();
 
     Janitor(Term term, JobStore store) {
         this.term = term;
@@ -46,7 +51,20 @@ final class Janitor {
     private void clearUpAll() {
         List<Job> ended = store.all().stream().filter(Job::hasEnded).toList();
         surplusRows = ended.size() - ENDED_ROWS_MAX;
+        witnesses = witnessesAmong(ended);
         chore.runFor(ended);
+    }
+
+    /** The job that saw the latest time in each collection. Without its row, a restore could not tell that backups are lost. */
+    private Set<Long> witnessesAmong(List<Job> ended) {
+        Set<List<String>> seen = new HashSet<>();
+        return ended.stream()
+                .flatMap(job -> Sighting.of(job, term.cluster().clusterId()).stream().map(sighting -> Map.entry(job.id(), sighting)))
+                .sorted(Comparator.comparingLong(witness -> -witness.getValue().asOf()))
+                .filter(witness -> seen.add(List.of(witness.getValue().uri(), witness.getValue().cluster())))
+                .limit(WITNESSES_MAX)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     private void clearUp(Job job) {
@@ -54,7 +72,7 @@ final class Janitor {
         if (store.deleteCheckpoints(job.id())) {
             return;
         }
-        if (expired && !isRestoreInHistory(job)) {
+        if (expired && !isRestoreInHistory(job) && !witnesses.contains(job.id())) {
             sweepAtNanos.remove(job.id());
             store.delete(job);
         } else if (!job.swept() && job.kind().isBackup()) {

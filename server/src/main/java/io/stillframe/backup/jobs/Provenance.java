@@ -105,12 +105,7 @@ final class Provenance {
 
     private List<Sighting> sightings() {
         List<Sighting> sightings = new ArrayList<>(schedules.sightings());
-        for (Job job : store.all()) {
-            String source = job.kind().isBackup() ? term.cluster().clusterId() : job.sourceCluster();
-            if (job.succeeds() && source != null && job.plan() instanceof Plan.Settled plan) {
-                sightings.add(new Sighting(job.order().collection().uri(), source, plan.asOf()));
-            }
-        }
+        store.all().forEach(job -> Sighting.of(job, term.cluster().clusterId()).ifPresent(sightings::add));
         return sightings;
     }
 

@@ -1,5 +1,7 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.backup.work.Strays;
+
 import io.stillframe.backup.api.RestoreMode;
 
 import io.stillframe.archive.Archive;
@@ -35,7 +37,7 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
                         order.acceptsIncomplete());
         cluster.requireMeant(state.chain(), order, archive);
         if (order.asOf() == JobCalls.NEWEST) {
-            archive.requireNoneLost(state.chain(), cluster.savedThrough(state.chain(), order.collection()));
+            archive.requireNoneLost(state.chain(), cluster.savedThrough(state.chain(), order.collection(), Strays.idOf(archive)));
         }
         return state;
     }

@@ -1,5 +1,8 @@
 package io.stillframe.backup.jobs;
 
+import java.util.HashSet;
+import io.stillframe.storage.row.Row;
+
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.backup.work.Location;
@@ -21,12 +24,19 @@ import org.jspecify.annotations.Nullable;
 record RestoringCluster(
         String id, Provenance.@Nullable Row origin, Set<String> formerClusters, List<Sighting> sightings) {
 
-    /** The latest time of the chain's cluster that it has seen at the location, or 0. A copy elsewhere may well be older. */
-    long savedThrough(Chain chain, Location location) {
+    /** The latest time of the chain's cluster that it has seen at the location, or wherever else that collection has been. */
+    long savedThrough(Chain chain, Location location, @Nullable String collectionId) {
         String source = chain.backups().getFirst().clusterId();
+        Set<String> uris = new HashSet<>(Set.of(location.uri()));
+        sightings.stream()
+                .filter(seen -> collectionId != null && collectionId.equals(seen.collectionId()))
+                .forEach(seen -> uris.add(seen.uri()));
         return sightings.stream()
-                .filter(seen ->
-                        seen.uri().equals(location.uri()) && seen.cluster().equals(source))
+                .filter(seen -> seen.cluster().equals(source))
+                // A schedule's sighting has no id, but its jobs' have.
+                .filter(seen -> seen.collectionId() == null
+                        ? uris.contains(seen.uri())
+                        : seen.collectionId().equals(collectionId) || seen.uri().equals(location.uri()))
                 .mapToLong(Sighting::asOf)
                 .max()
                 .orElse(0);
