@@ -1,5 +1,7 @@
 package io.stillframe.cli;
 
+import io.stillframe.range.clock.Standing;
+
 import io.stillframe.archive.Period;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.cli.ListBackupsCommand.Backup;
@@ -117,6 +119,12 @@ record BackupListText(Listed listed, boolean all) {
         }
         if (backup.encrypted() && !listed.backups().stream().allMatch(Backup::encrypted)) {
             remarks.add("encrypted");
+        }
+        if (backup.standing() == Standing.OTHER_KEY) {
+            remarks.add("not opened by this key");
+        }
+        if (backup.standing() == Standing.BUILT_ON_LOST_WRITES) {
+            remarks.add("built on lost writes");
         }
         if (backup.leavesOutRestore()) {
             remarks.add("without an unfinished restore");

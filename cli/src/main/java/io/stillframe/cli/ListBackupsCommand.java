@@ -1,5 +1,8 @@
 package io.stillframe.cli;
 
+import io.stillframe.range.clock.Standing;
+import io.stillframe.archive.View;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
@@ -28,6 +31,7 @@ final class ListBackupsCommand extends BackupCommands.OnCollection {
     record Backup(
             String id,
             String kind,
+            Standing standing,
             @Timestamp long from,
             @Timestamp long asOf,
             long versions,
@@ -45,24 +49,24 @@ final class ListBackupsCommand extends BackupCommands.OnCollection {
             String pinReason) {
         Backup(
                 BackupSummary backup,
-                boolean mayLackKeys,
+                View view,
                 boolean precedesRecovery,
-                boolean awaitsProof,
                 boolean pinned,
                 @Nullable String pinReason) {
             this(
                     backup.id(),
                     backup.kind().name().toLowerCase(Locale.ROOT),
+                    view.standingOf(backup),
                     backup.from(),
                     backup.asOf(),
                     backup.versions(),
                     backup.storedBytes(),
                     backup.keyId() != null,
                     backup.leavesOutRestore(),
-                    mayLackKeys,
+                    view.has(backup, Standing.MAY_LACK_KEYS),
                     precedesRecovery,
                     MergeId.isMerged(backup.id()),
-                    awaitsProof,
+                    view.has(backup, Standing.UNPROVED),
                     backup.clusterId(),
                     pinned,
                     pinReason);
@@ -74,26 +78,23 @@ final class ListBackupsCommand extends BackupCommands.OnCollection {
 
     @Override
     void run(Archive archive) {
-        Contents contents = archive.verifiedContents();
-        Set<BackupSummary> beforeRecovery = Set.copyOf(contents.beforeRecovery());
-        IncompleteBackups incomplete = contents.incomplete();
-        MergeProofs proofs = archive.merges().proofs();
+        View view = archive.view();
+        Set<BackupSummary> beforeRecovery = Set.copyOf(view.beforeRecovery());
         Pins pins = archive.deletions().pins();
         Set<String> pinned = pins.ids();
         Listed listed = new Listed(
-                contents.backups().stream()
+                view.backups().stream()
                         .map(backup -> new Backup(
                                 backup,
-                                incomplete.mayLackKeys(backup),
+                                view,
                                 beforeRecovery.contains(backup),
-                                !proofs.isTrusted(backup.id()),
                                 pinned.contains(backup.id()),
                                 pinned.contains(backup.id()) ? pins.reasonFor(backup.id()) : null))
                         .toList(),
-                contents.restorable(),
-                contents.unproven(),
-                List.copyOf(contents.damaged().keySet()));
-        contents.warnings().forEach(damage -> note("Warning: " + damage + "."));
+                view.restorable(),
+                view.unproven(),
+                List.copyOf(view.damaged().keySet()));
+        view.warnings().forEach(damage -> note("Warning: " + damage + "."));
         warnOfBackupsBeyondTheLog(archive);
         Set<String> lost = new TreeSet<>(pinned);
         listed.backups().forEach(backup -> lost.remove(backup.id()));

@@ -104,27 +104,6 @@ record DamageNotes(Destination destination, Inventory inventory) {
         }
     }
 
-    /** The backups that give no right state, though their manifests are sound. */
-    Set<String> unusable() {
-        List<String> names = destination.list(Layout.DAMAGE);
-        return Stream.of(OF_DATA, OF_MERGED_LOST_WRITES)
-                .flatMap(kind -> ids(names, kind).stream())
-                .collect(Collectors.toSet());
-    }
-
-    /** The note may be newer than the reading on which a deletion rests. */
-    void requireNoneAmongHeirs(Collection<BackupSummary> heirs) {
-        Set<String> noted = unusable();
-        heirs.stream()
-                .map(BackupSummary::id)
-                .filter(noted::contains)
-                .findFirst()
-                .ifPresent(id -> {
-                    throw ArchiveException.refused(
-                            ReadBack.refusal(id, ids(OF_DATA).contains(id) ? describe(id) : "it" + NEVER_WAS));
-                });
-    }
-
     static String describe(String id) {
         return "`backup verify` has found the data of backup " + id + " damaged. Replace it from a copy and"
                 + " verify it again, or remove it with `backup delete`";

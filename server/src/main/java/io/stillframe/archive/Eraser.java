@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Downloads;
+
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
@@ -106,7 +108,8 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
                     heirs.all().stream().filter(withFiles::add).toList();
             if (!unchecked.isEmpty()) {
                 unchecked.forEach(this::requireFilesOf);
-                new DamageNotes(destination, inventory).requireNoneAmongHeirs(unchecked);
+                // A note may be newer than the reading on which the choice rests.
+                requireNoneNoted(unchecked, view.forgettingNotes());
                 continue;
             }
             announce.accept(batch);
@@ -234,7 +237,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
     }
 
     private boolean lacksManifest(String id) {
-        return destination.readExpected(Layout.manifestOf(id), 0, 1) == null;
+        return Downloads.expected(destination, Layout.manifestOf(id), 0, 1) == null;
     }
 
     /** As version 0.6.0 does, with a file that bars a late manifest for good. False if there is a manifest, or a log. */
@@ -310,6 +313,16 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
         });
     }
 
+    private static void requireNoneNoted(List<BackupSummary> heirs, View view) {
+        for (BackupSummary heir : heirs) {
+            if (!view.isFit(heir, Purpose.INHERITING.tolerating(Standing.UNREADABLE))) {
+                throw ArchiveException.refused(ReadBack.refusal(
+                        heir.id(),
+                        view.has(heir, Standing.DAMAGED_DATA) ? DamageNotes.describe(heir.id()) : "it" + DamageNotes.NEVER_WAS));
+            }
+        }
+    }
+
     private void requireFilesOf(BackupSummary listed) {
         ReadBack.require(listed.id(), () -> {
             String fault = faultOfFiles(manifests.open(listed));
@@ -320,13 +333,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
     }
 
     private @Nullable String faultOfFiles(Manifest backup) {
-        FileCheck present = new FileCheck(destination, backup.id());
-        String fault = present.faultOf(backup.catalog());
-        PieceIndex catalog = fault != null ? null : new PieceIndex(files.forChecking(backup), backup, Span.ALL);
-        for (Section section; catalog != null && fault == null && (section = catalog.nextSection()) != null; ) {
-            fault = present.faultOf(section);
-        }
-        return fault;
+        return new FileCheck(destination, backup.id()).firstFault(files, backup, Span.ALL);
     }
 
     /** A cluster's ids begin with their time, so few names follow those of a recent job. */

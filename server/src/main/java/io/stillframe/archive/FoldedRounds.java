@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * Deletes the rounds that wider incrementals have replaced, once those have been read back. A reader needs no hold against this: every chain to a time
  * gives the same state, so one that has lost a round is simply opened again. Only a reader with an earlier key does. See journal/continuous-backup.md.
  */
-record FoldedRounds(Destination destination, Keyring keys, Holds holds, DamageNotes notes, Eraser eraser) {
+record FoldedRounds(Destination destination, Keyring keys, Holds holds, Eraser eraser) {
 
     /**
      * Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went. Object Lock
@@ -65,14 +65,13 @@ record FoldedRounds(Destination destination, Keyring keys, Holds holds, DamageNo
                 .sorted()
                 .toList();
         long heldFrom = holds.oldest(clusterId, endedBy).map(Holds.Hold::from).orElse(Long.MAX_VALUE);
-        Set<String> noted = notes.unusable();
         List<String> folded = new ArrayList<>();
         Set<BackupSummary> replacements = new LinkedHashSet<>();
         // A deletion goes whole or not at all, and one damaged incremental must not keep the rounds of the others.
         replaced(rounds, view.dependable(), keys, clusterId, endedBy, heldFrom).forEach((id, wider) -> {
             if ((listed.contains(id) || hasFiles.computeIfAbsent(id, this::hasFiles))
                     && evidence.askFor(wider)
-                    && wider.stream().map(BackupSummary::id).noneMatch(noted::contains)) {
+                    && wider.stream().allMatch(heir -> view.isFit(heir, Purpose.INHERITING))) {
                 folded.add(id);
                 replacements.addAll(wider);
             }

@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import java.util.stream.IntStream;
+
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
@@ -107,7 +109,7 @@ public final class Follower {
     /**
      * A chain to a later state than the follower's, from a full that is later than a time. Null if there is none.
      *
-     * @param turn 0 for the newest such full, 1 for the one before, and so on round them all
+     * @param turn 0 for the newest such full, 1 for the one before, and so on round them all. One that leads nowhere is passed over
      * @param shortest whether it ends at the first later state, or goes as far as it can
      */
     public @Nullable Chain fromFull(Search search, long fullsAfter, int turn, boolean shortest) {
@@ -117,8 +119,8 @@ public final class Follower {
             List<BackupSummary> fulls = fit.backupsOf(search.clusterId()).reversed().stream()
                     .filter(full -> full.startsChain() && full.asOf() > fullsAfter)
                     .toList();
-            return fulls.stream()
-                    .skip(turn % Math.max(1, fulls.size()))
+            return IntStream.range(0, fulls.size())
+                    .mapToObj(index -> fulls.get((turn + index) % fulls.size()))
                     .map(full -> view.onwardFrom(full, purpose))
                     .map(route -> shortest ? route.start(1, search.reached() + 1) : route)
                     // Its keys may be the last sound copy of their time, so they never give way to older ones.

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Deletes the backups that have aged out. They are the only way back if the full that replaces them is damaged, so they
  * go only once all of that has been read back. A merged full must also have been proved. See journal/safe-deletion.md.
  */
-record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, DamageNotes notes) {
+record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
     List<String> prune(Retention retention, Evidence evidence, Consumer<List<String>> announce) {
         Map<String, Boolean> locked = new HashMap<>();
         Map<String, Boolean> trusted = new HashMap<>();
@@ -153,7 +153,6 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, DamageNotes notes)
 
     private KeptBackups keptIn(View view, Retention retention, Predicate<BackupSummary> isUsable) {
         Set<String> pinned = eraser.pins().ids(view.snapshot());
-        Set<String> noted = pinned.isEmpty() && retention.tiers().isEmpty() ? Set.of() : notes.unusable();
         return new KeptBackups(
                 Stream.concat(view.contents().backups().stream(), view.hidden().values().stream())
                         .filter(backup -> backup.clusterId().equals(retention.clusterId()))
@@ -161,7 +160,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, DamageNotes notes)
                         .toList(),
                 pinned,
                 retention,
-                backup -> !noted.contains(backup.id()) && !view.hidden().containsKey(backup.id()),
+                backup -> view.isFit(backup, Purpose.INHERITING),
                 isUsable);
     }
 

@@ -23,13 +23,16 @@ record Purpose(Set<Standing> barred) {
     /** Whatever has a manifest to read. */
     static final Purpose READING = KEEPING.barring(UNREADABLE);
 
-    /** A new backup follows these, and they may take the place of others once they have been read back. */
+    /** A new backup may follow these. */
     static final Purpose BUILDING = READING.barring(LEAVING, UNLISTED);
+
+    /** A tier keeps these, and others are deleted in their favour, though only once they have been read back. */
+    static final Purpose INHERITING = READING.barring(DAMAGED_DATA, BUILT_ON_LOST_WRITES);
 
     /** The cluster may let go of the history that these cover. */
     static final Purpose VOUCHING = BUILDING.barring(DAMAGED_DATA, BUILT_ON_LOST_WRITES, HOLDS_LOST_WRITES);
 
-    static final Purpose RESTORING = READING.barring(DAMAGED_DATA, BUILT_ON_LOST_WRITES, OTHER_KEY);
+    static final Purpose RESTORING = INHERITING.barring(OTHER_KEY);
 
     /** A standby has no operator at hand to accept a doubt. */
     static final Purpose FOLLOWING = RESTORING.barring(MAY_LACK_KEYS);

@@ -1,5 +1,8 @@
 package io.stillframe.archive;
 
+import java.util.Locale;
+import com.fasterxml.jackson.annotation.JsonValue;
+
 /** What may be known against a backup, gravest first. Several may hold at once. A {@link Purpose} says which ones matter. */
 public enum Standing {
     /** Its manifest is missing, fails its checks, or disagrees with the log. */
@@ -33,5 +36,11 @@ public enum Standing {
     UNPROVED,
 
     /** None of the others. */
-    SOUND
+    SOUND;
+
+    @JsonValue
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
 }

@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import java.util.HashMap;
+
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.destination.ArchiveException;
@@ -30,6 +32,7 @@ public final class View {
     private final long since;
     private final Map<String, BackupSummary> hidden;
     private final Set<String> foundDamaged = new HashSet<>();
+    private final Map<String, Boolean> trusted = new HashMap<>();
     private DamageNotes.@Nullable Noted noted;
     private @Nullable IncompleteBackups incomplete;
     private Set<String> unlisted = Set.of();
@@ -63,7 +66,7 @@ public final class View {
             case HOLDS_LOST_WRITES -> lostWrites().sound().contains(id);
             case LEAVING -> snapshot.entry().leaving().contains(id);
             case UNLISTED -> unlisted.contains(id);
-            case UNPROVED -> !inventory.proofs().isTrusted(id);
+            case UNPROVED -> !trusted.computeIfAbsent(id, inventory.proofs()::isTrusted);
             case SOUND -> true;
         };
     }
@@ -104,7 +107,7 @@ public final class View {
                 .toList();
     }
 
-    public IncompleteBackups incomplete() {
+    IncompleteBackups incomplete() {
         if (incomplete == null) {
             incomplete = new IncompleteBackups(new RestorableTimes(contents.backups()));
         }
@@ -202,6 +205,12 @@ public final class View {
     /** Counts these among the backups with damaged data from now on. */
     View knowingDamaged(Set<String> ids) {
         foundDamaged.addAll(ids);
+        return this;
+    }
+
+    /** Has the notes read anew at the next question. */
+    View forgettingNotes() {
+        noted = null;
         return this;
     }
 

@@ -12,8 +12,6 @@ public enum Feature {
 
     HISTORY_LEDGER(Release.V0_8_0, "the ledger of breaks in history"),
 
-    VERSION_SUMS(Release.V0_8_0, "sums of the versions in a backup's catalog"),
-
     TRANSACTION_NOTES(Release.V0_8_0, "refusing a Redis transaction that a broken connection has cut"),
 
     SCHEDULE_POLICY(Release.V0_8_0, "keeping daily, weekly, monthly or yearly fulls");

@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import io.stillframe.archive.destination.Downloads;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -80,7 +82,12 @@ public final class CheckedJson {
     /** Null if there is no such file. The later fields are null in the files of releases that did not have them. */
     public static <T> @Nullable T read(
             Destination destination, String name, int newestFormat, Class<T> type, String... laterFields) {
-        byte[] content = destination.read(name, 0, BYTES_MAX);
+        return Downloads.checked(
+                name, () -> decode(name, destination.read(name, 0, BYTES_MAX), newestFormat, type, laterFields));
+    }
+
+    private static <T> @Nullable T decode(
+            String name, byte @Nullable [] content, int newestFormat, Class<T> type, String... laterFields) {
         if (content == null) {
             return null;
         }

@@ -1,5 +1,7 @@
 package io.stillframe.archive.format;
 
+import io.stillframe.archive.destination.Downloads;
+
 import static io.stillframe.runtime.Invariants.check;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -63,7 +65,8 @@ public final class Holds {
     public List<Hold> live(long now) {
         return destination.list(Layout.HOLDS).stream()
                 .filter(name -> name.endsWith(SUFFIX) && !name.endsWith(PIN_SUFFIX))
-                .map(name -> CheckedJson.read(destination, Layout.HOLDS + "/" + name, FORMAT, Hold.class))
+                .map(name -> Layout.HOLDS + "/" + name)
+                .map(name -> Downloads.present(name, () -> CheckedJson.read(destination, name, FORMAT, Hold.class)))
                 .filter(Objects::nonNull)
                 .filter(hold -> hold.expiresAt() > now)
                 .toList();
