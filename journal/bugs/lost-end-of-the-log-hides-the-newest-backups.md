@@ -29,7 +29,7 @@ The burden is now the other way round. `backup delete` leaves a note when it rem
 | The highest deleted time, in each entry of the log | Version 0.7.1 drops the field, and a lost log loses it. Folding also deletes rounds up to the newest time, which would excuse the loss of their replacement |
 | **An empty file beside the notes of damage** | Chosen. It outlasts any log, and goes back with a snapshot |
 
-Three more ways to the same answer are closed. `backup reindex` keeps listing a newest backup whose files are all gone. The row of a collection's newest job no longer expires, for 32 collections.
+Three more ways to the same answer are closed. `backup reindex` keeps listing a newest backup whose files are all gone. The row of a collection's newest backup no longer expires, for 32 collections.
 And a collection is known by its id as well as its URI, so another mount point or an older copy needs `--as-of` too.
 
 **Cost of that.** A needless refusal, which names the time to give, after 0.7.1 deleted the newest backup, or after a deletion that was cut short.

@@ -55,10 +55,11 @@ final class Janitor {
         chore.runFor(ended);
     }
 
-    /** The job that saw the latest time in each collection. Without its row, a restore could not tell that backups are lost. */
+    /** The newest backup in each collection. Without its row, a restore could not tell that backups are lost. */
     private Set<Long> witnessesAmong(List<Job> ended) {
         Set<List<String>> seen = new HashSet<>();
         return ended.stream()
+                .filter(job -> job.kind().isBackup())
                 .flatMap(job -> Sighting.of(job, term.cluster().clusterId()).stream().map(sighting -> Map.entry(job.id(), sighting)))
                 .sorted(Comparator.comparingLong(witness -> -witness.getValue().asOf()))
                 .filter(witness -> seen.add(List.of(witness.getValue().uri(), witness.getValue().cluster())))

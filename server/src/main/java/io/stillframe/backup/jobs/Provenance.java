@@ -106,6 +106,11 @@ final class Provenance {
     private List<Sighting> sightings() {
         List<Sighting> sightings = new ArrayList<>(schedules.sightings());
         store.all().forEach(job -> Sighting.of(job, term.cluster().clusterId()).ifPresent(sightings::add));
+        Row origin = table.get(KEY);
+        if (origin != null && origin.collection() != null) {
+            Location restored = origin.collection();
+            sightings.add(new Sighting(restored.uri(), origin.restoredFrom(), origin.asOf(), restored.id()));
+        }
         return sightings;
     }
 
