@@ -1,8 +1,7 @@
 package io.stillframe.cli;
 
-import io.stillframe.range.clock.Standing;
-
 import io.stillframe.archive.Period;
+import io.stillframe.archive.Standing;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.cli.ListBackupsCommand.Backup;
 import io.stillframe.cli.ListBackupsCommand.Listed;

@@ -1,16 +1,12 @@
 package io.stillframe.cli;
 
-import io.stillframe.range.clock.Standing;
-import io.stillframe.archive.View;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Contents;
-import io.stillframe.archive.IncompleteBackups;
-import io.stillframe.archive.MergeProofs;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.Pins;
+import io.stillframe.archive.Standing;
 import io.stillframe.archive.Surplus;
+import io.stillframe.archive.View;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.MergeId;
@@ -47,12 +43,7 @@ final class ListBackupsCommand extends BackupCommands.OnCollection {
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             String pinReason) {
-        Backup(
-                BackupSummary backup,
-                View view,
-                boolean precedesRecovery,
-                boolean pinned,
-                @Nullable String pinReason) {
+        Backup(BackupSummary backup, View view, boolean precedesRecovery, boolean pinned, @Nullable String pinReason) {
             this(
                     backup.id(),
                     backup.kind().name().toLowerCase(Locale.ROOT),

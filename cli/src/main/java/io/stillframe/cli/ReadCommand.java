@@ -1,11 +1,10 @@
 package io.stillframe.cli;
 
-import io.stillframe.protocol.Span;
-
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -50,7 +49,9 @@ abstract class ReadCommand extends ClusterAction {
                 Long timestamp = asOf == null ? null : asOf.timestampIn(archive, clusterId);
                 read(
                         archive,
-                        archive.states().toRead(timestamp, clusterId, span(), incomplete.accepted).chain());
+                        archive.states()
+                                .toRead(timestamp, clusterId, span(), incomplete.accepted)
+                                .chain());
             }
         } else if (keyFile.file != null || clusterId != null || incomplete.accepted) {
             throw badUsage(

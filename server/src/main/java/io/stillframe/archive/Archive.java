@@ -79,7 +79,11 @@ public final class Archive implements AutoCloseable {
         manifests = new Manifests(destination, keys);
         files = new DataFiles(destination, keys);
         holds = new Holds(destination);
-        inventory = new Inventory(log, manifests, new Importer(destination, log, identities, manifests, keys), new CatalogNames(destination));
+        inventory = new Inventory(
+                log,
+                manifests,
+                new Importer(destination, log, identities, manifests, keys),
+                new CatalogNames(destination));
         judge = new Judge(inventory);
         eraser = new Eraser(destination, inventory, manifests, files);
         ownership = new Ownership(identities, keys, inventory, eraser, upgraded);
@@ -242,7 +246,9 @@ public final class Archive implements AutoCloseable {
      */
     public Chain chain(@Nullable Long asOf, @Nullable String clusterId) {
         manifests.forget();
-        return judge.reaching(asOf, clusterId).require(Scope.ALL, view -> view.shortest(asOf, clusterId, false)).chain();
+        return judge.reaching(asOf, clusterId)
+                .require(Scope.ALL, view -> view.shortest(asOf, clusterId, false))
+                .chain();
     }
 
     /** A state that may be given to a user. {@code mayLackKeys} only if that was accepted. */

@@ -1,10 +1,9 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.destination.Downloads;
-
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Manifest;
@@ -113,7 +112,8 @@ record BeyondTheLog(
     /** A manifest may have come after its backup's files were erased. */
     private boolean hasCatalog(String id) {
         Manifest backup = inventory.manifests().find(id);
-        return backup != null && Downloads.expected(destination, backup.catalog().file(), 0, 1) != null;
+        return backup != null
+                && Downloads.expected(destination, backup.catalog().file(), 0, 1) != null;
     }
 
     private long endOf(Snapshot log) {

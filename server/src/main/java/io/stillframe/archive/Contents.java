@@ -1,7 +1,5 @@
 package io.stillframe.archive;
 
-import java.util.function.Function;
-
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
@@ -13,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,9 +87,7 @@ public record Contents(
         }
         if (asOf == null) {
             damagedAfter(chain.backups().getLast(), mayBeLater).ifPresent(id -> {
-                throw besides(
-                        MAY_BE_DAMAGED + advice.apply(chain) + ". ",
-                        id);
+                throw besides(MAY_BE_DAMAGED + advice.apply(chain) + ". ", id);
             });
         }
         return chain;

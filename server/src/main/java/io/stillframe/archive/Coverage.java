@@ -4,7 +4,6 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -36,7 +35,8 @@ public final class Coverage {
                     + " backup first. If `backup delete` was interrupted, repeat it to finish");
         }
         BackupSummary parent = new Parents(view.dependable(), keys, 0).newest(clusterId);
-        if (newestFitFor(Purpose.VOUCHING.tolerating(Standing.HOLDS_LOST_WRITES), clusterId, parent.asOf()) < parent.asOf()) {
+        if (newestFitFor(Purpose.VOUCHING.tolerating(Standing.HOLDS_LOST_WRITES), clusterId, parent.asOf())
+                < parent.asOf()) {
             throw ArchiveException.refused("this incremental could not be restored, since it would build on a backup"
                     + " that is noted as damaged. Take a full backup first, or mend that one and verify it again");
         }
@@ -107,7 +107,9 @@ public final class Coverage {
 
     /** Whether the cluster has a chain to the time that this key can extend. It reads its newest manifests anew. */
     public boolean covers(String clusterId, long timestamp) {
-        Supplier<@Nullable Route> search = () -> inventory.view(archive.chainsFrom(clusterId, timestamp)).fitFor(Purpose.READING)
+        Supplier<@Nullable Route> search = () -> inventory
+                .view(archive.chainsFrom(clusterId, timestamp))
+                .fitFor(Purpose.READING)
                 .chainTo(clusterId, keys.encrypts(), timestamp);
         Route remembered = search.get();
         if (remembered == null) {

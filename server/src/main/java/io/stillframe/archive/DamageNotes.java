@@ -1,19 +1,15 @@
 package io.stillframe.archive;
 
-import java.util.regex.Pattern;
-
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

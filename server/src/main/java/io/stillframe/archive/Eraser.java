@@ -1,10 +1,9 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.destination.Downloads;
-
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DataFiles;
@@ -318,7 +317,9 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
             if (!view.isFit(heir, Purpose.INHERITING.tolerating(Standing.UNREADABLE))) {
                 throw ArchiveException.refused(ReadBack.refusal(
                         heir.id(),
-                        view.has(heir, Standing.DAMAGED_DATA) ? DamageNotes.describe(heir.id()) : "it" + DamageNotes.NEVER_WAS));
+                        view.has(heir, Standing.DAMAGED_DATA)
+                                ? DamageNotes.describe(heir.id())
+                                : "it" + DamageNotes.NEVER_WAS));
             }
         }
     }

@@ -1,17 +1,14 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
+import io.stillframe.archive.destination.FileFault;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.PieceIndex;
-import io.stillframe.archive.format.DataFiles;
-import io.stillframe.protocol.Span;
-
-import io.stillframe.archive.destination.FileFault;
-
-import io.stillframe.archive.destination.Downloads;
-
-import io.stillframe.archive.destination.Destination;
-import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.Section;
+import io.stillframe.protocol.Span;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -69,7 +66,8 @@ final class FileCheck {
             throw new FileFault(section.file() + " is missing");
         }
         if (end.length != 1) {
-            throw new FileFault(section.file() + " does not have the " + section.fileBytes() + " bytes that were written");
+            throw new FileFault(
+                    section.file() + " does not have the " + section.fileBytes() + " bytes that were written");
         }
         return end;
     }

@@ -1,7 +1,5 @@
 package io.stillframe.archive;
 
-import java.util.stream.IntStream;
-
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
@@ -12,10 +10,10 @@ import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.archive.format.Window;
 import io.stillframe.protocol.Span;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +52,11 @@ public final class Follower {
      * @param avoided the backups that have failed it. Those that are noted as damaged are avoided too. Null to avoid neither
      */
     public record Search(
-            String clusterId, long reached, boolean quick, boolean acceptsIncomplete, @Nullable Set<String> avoided) {
+            String clusterId,
+            long reached,
+            boolean quick,
+            boolean acceptsIncomplete,
+            @Nullable Set<String> avoided) {
         public Search accepting(boolean incomplete) {
             return new Search(clusterId, reached, quick, incomplete, avoided);
         }
@@ -103,7 +105,8 @@ public final class Follower {
                         .firstLackingFiles(incrementals.backups(), Span.ALL)
                         .map(id -> Math.max(1, incrementals.ids().indexOf(id)))
                         .orElse(incrementals.ids().size());
-        return new Chain(incrementals.route().start(count, 0), incrementals.backups().subList(0, count));
+        return new Chain(
+                incrementals.route().start(count, 0), incrementals.backups().subList(0, count));
     }
 
     /**
@@ -124,7 +127,8 @@ public final class Follower {
                     .map(full -> view.onwardFrom(full, purpose))
                     .map(route -> shortest ? route.start(1, search.reached() + 1) : route)
                     // Its keys may be the last sound copy of their time, so they never give way to older ones.
-                    .filter(route -> route.asOf() > search.reached() && fit.restoreOfAllKeysAt(route).isEmpty())
+                    .filter(route -> route.asOf() > search.reached()
+                            && fit.restoreOfAllKeysAt(route).isEmpty())
                     .findFirst()
                     .orElse(null);
         });
@@ -132,10 +136,11 @@ public final class Follower {
 
     /** Refuses if the next incremental needs another key, or may lack keys. */
     public void requireNextIsOpen(Search search) {
-        Judge.Chosen next = judge(search.quick()).choose(archive.chainsFrom(search.clusterId(), search.reached()), view -> {
-            Route all = view.fitFor(Purpose.READING).following(search.clusterId(), search.reached());
-            return all == null ? null : all.start(1, 0);
-        });
+        Judge.Chosen next = judge(search.quick())
+                .choose(archive.chainsFrom(search.clusterId(), search.reached()), view -> {
+                    Route all = view.fitFor(Purpose.READING).following(search.clusterId(), search.reached());
+                    return all == null ? null : all.start(1, 0);
+                });
         if (next != null && !search.acceptsIncomplete()) {
             next.view().incomplete().requireNoneIn(next.chain());
         }
@@ -143,9 +148,10 @@ public final class Follower {
 
     /** Refuses as a restore of the newest state would, by the manifests and the notes. */
     public void requireNewestIsOpen(Search search) {
-        Judge.Chosen newest = judge(search.quick()).require(
-                archive.chainsFrom(search.clusterId(), search.reached()),
-                view -> view.route(Purpose.READING, null, search.clusterId(), search.quick()));
+        Judge.Chosen newest = judge(search.quick())
+                .require(
+                        archive.chainsFrom(search.clusterId(), search.reached()),
+                        view -> view.route(Purpose.READING, null, search.clusterId(), search.quick()));
         if (!search.acceptsIncomplete()) {
             newest.view().incomplete().requireNoneIn(newest.chain());
         }

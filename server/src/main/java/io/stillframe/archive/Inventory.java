@@ -1,13 +1,12 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.SealedFiles;
-import io.stillframe.archive.destination.Destination;
-import io.stillframe.archive.format.Keyring;
-
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.format.SealedFiles;
 import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.archive.log.DamagedLog;
 import io.stillframe.archive.log.Entry;
@@ -235,7 +234,8 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer, Cata
         if (backups.addAll(healed)) {
             backups.sort(BackupSummary.OLDEST_FIRST);
         }
-        return new View(this, snapshot, new Contents(backups, damaged, read.unreadable(), snapshot.damage()), since, hidden);
+        return new View(
+                this, snapshot, new Contents(backups, damaged, read.unreadable(), snapshot.damage()), since, hidden);
     }
 
     private static List<BackupSummary> toCheck(

@@ -1,19 +1,20 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.RoundId;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.List;
-import java.util.HashSet;
-import io.stillframe.archive.format.Manifest;
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.RoundId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.TreeSet;
-import java.util.Objects;
-import io.stillframe.archive.destination.ArchiveException;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a collection into a {@link View}, and opens the chain that is chosen from that. It reads only the manifests that it must.
@@ -114,7 +115,8 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
     }
 
     private static List<BackupSummary> replacing(RoundId round, View view) {
-        List<BackupSummary> wider = view.fitFor(Purpose.READING.barring(Standing.OTHER_KEY)).replacing(round);
+        List<BackupSummary> wider =
+                view.fitFor(Purpose.READING.barring(Standing.OTHER_KEY)).replacing(round);
         // One with a later key may have replaced it, or one that cannot be read. The caller must hear of either.
         wider = wider.isEmpty() ? view.fitFor(Purpose.READING).replacing(round) : wider;
         if (wider.isEmpty()) {

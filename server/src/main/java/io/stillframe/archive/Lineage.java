@@ -11,8 +11,6 @@ import io.stillframe.archive.format.ReadAhead;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;

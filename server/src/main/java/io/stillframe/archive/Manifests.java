@@ -1,7 +1,5 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.destination.Downloads;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +8,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupRejected;

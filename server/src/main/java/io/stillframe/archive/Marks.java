@@ -1,11 +1,10 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.destination.Downloads;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.Keyring;

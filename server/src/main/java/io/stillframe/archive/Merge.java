@@ -1,10 +1,9 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.destination.Downloads;
-
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;

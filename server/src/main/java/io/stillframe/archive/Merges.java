@@ -1,11 +1,10 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.destination.Downloads;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupSummary;
@@ -264,7 +263,8 @@ public final class Merges {
     @Nullable
     Chain comparableChain(String clusterId, Sample sample) {
         Manifests manifests = inventory.manifests();
-        Chain chain = new Judge(inventory).chain(
+        Chain chain = new Judge(inventory)
+                .chain(
                         Scope.chainsFrom(clusterId, keys.encrypts(), sample.asOf()),
                         view -> view.dependable().chainTo(clusterId, keys.encrypts(), sample.asOf()));
         return chain == null

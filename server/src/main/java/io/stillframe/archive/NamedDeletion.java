@@ -1,9 +1,5 @@
 package io.stillframe.archive;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.function.BinaryOperator;
-
 import io.stillframe.archive.Eraser.Deletion;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
@@ -11,7 +7,10 @@ import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.MergeId;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** Deletes the backups that an operator names, unless another backup or a reader needs one. A damaged one stays only if it is locked. */

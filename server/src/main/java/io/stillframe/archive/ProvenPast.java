@@ -53,7 +53,8 @@ final class ProvenPast {
      * The backups without the claims to a sound past that did not consider the founding. Only a manifest tells those from the
      * others, so it asks about no full but those on which the proof of some moment from {@code earliest} on may rest.
      */
-    static List<BackupSummary> confirmed(List<BackupSummary> listed, long earliest, Predicate<BackupSummary> mayPrecedeFounding) {
+    static List<BackupSummary> confirmed(
+            List<BackupSummary> listed, long earliest, Predicate<BackupSummary> mayPrecedeFounding) {
         RestorableTimes timeline = new RestorableTimes(listed);
         Map<String, Long> provenWithoutClaims = new HashMap<>();
         List<BackupSummary> backups = new ArrayList<>();

@@ -1,10 +1,9 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.destination.Downloads;
-
 import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
@@ -97,7 +96,8 @@ record Publisher(
      * ended is in the reading of the log before this, or takes the catalog. The mark also goes once the backup is complete.
      */
     private void requireMark(Manifest manifest) {
-        if (Downloads.expected(destination, Layout.markOf(spec.id()), 0, 1) == null && manifests.find(spec.id()) == null) {
+        if (Downloads.expected(destination, Layout.markOf(spec.id()), 0, 1) == null
+                && manifests.find(spec.id()) == null) {
             destination.deleteIfAllowed(List.of(manifest.catalog().file()));
             throw deleted();
         }
@@ -149,7 +149,9 @@ record Publisher(
                 boolean whole = now.source() != Source.NO_LOG_YET
                         && manifest.equals(manifests.find(spec.id()))
                         && (checked
-                                ? Downloads.expected(destination, manifest.catalog().file(), 0, 1) != null
+                                ? Downloads.expected(
+                                                destination, manifest.catalog().file(), 0, 1)
+                                        != null
                                 : eraser.hasItsFiles(manifest));
                 if (!whole) {
                     throw deleted();

@@ -1,8 +1,5 @@
 package io.stillframe.archive;
 
-import java.util.Set;
-import java.util.List;
-
 import static io.stillframe.archive.Standing.BUILT_ON_LOST_WRITES;
 import static io.stillframe.archive.Standing.DAMAGED_DATA;
 import static io.stillframe.archive.Standing.DAMAGED_MANIFEST;
@@ -14,6 +11,8 @@ import static io.stillframe.archive.Standing.UNLISTED;
 import static io.stillframe.archive.Standing.UNREADABLE;
 
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 
 /** What backups are wanted for, as the standings that make one unfit. This is the only table of such rules. */
 record Purpose(Set<Standing> barred) {

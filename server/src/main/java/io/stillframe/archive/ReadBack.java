@@ -1,6 +1,5 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.Piece;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.destination.ArchiveException;
@@ -8,8 +7,8 @@ import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.Parallel;
+import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
-import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.StateHash;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Key;

@@ -1,22 +1,23 @@
 package io.stillframe.archive;
 
-import java.util.function.Consumer;
-import io.stillframe.archive.format.Section;
-import io.stillframe.archive.format.Tiling;
-import java.util.List;
-import io.stillframe.protocol.Version;
+import static java.util.Objects.requireNonNull;
+
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.DataFiles;
-import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
-import io.stillframe.archive.format.VersionSource;
-import io.stillframe.archive.format.RunningRestore;
-import io.stillframe.protocol.Limits;
 import io.stillframe.archive.format.PieceIndex;
+import io.stillframe.archive.format.Positions;
+import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.archive.format.Section;
+import io.stillframe.archive.format.Tiling;
+import io.stillframe.archive.format.VersionSource;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
-import io.stillframe.archive.destination.ArchiveException;
-import static java.util.Objects.requireNonNull;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Checks that a backup's sections hold what its catalog and its manifest say. It throws at the first fault. */
 record SectionCheck(Manifests manifests, DataFiles files, Manifest backup) {
@@ -37,7 +38,9 @@ record SectionCheck(Manifests manifests, DataFiles files, Manifest backup) {
             if (section != null && piece.isWithin(span)) {
                 check(piece, count);
             } else if (section != null && piece.reaches(span.start())) {
-                files.of(backup).read(section, span, DataFiles.READ_AHEAD_BYTES_MAX).forEachRemaining(count);
+                files.of(backup)
+                        .read(section, span, DataFiles.READ_AHEAD_BYTES_MAX)
+                        .forEachRemaining(count);
             }
         }
         return true;

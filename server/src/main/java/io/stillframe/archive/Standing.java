@@ -1,7 +1,7 @@
 package io.stillframe.archive;
 
-import java.util.Locale;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
 
 /** What may be known against a backup, gravest first. Several may hold at once. A {@link Purpose} says which ones matter. */
 public enum Standing {

@@ -1,20 +1,19 @@
 package io.stillframe.archive;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.List;
-import io.stillframe.archive.format.KeyRefused;
-import java.util.HashSet;
-import io.stillframe.archive.format.Manifest;
-import io.stillframe.archive.format.BackupSummary;
-import io.stillframe.archive.format.Parallel;
-import io.stillframe.archive.format.DataFiles;
-import java.util.Optional;
-import io.stillframe.protocol.Span;
-import io.stillframe.archive.destination.ArchiveException;
-
 import io.stillframe.archive.Archive.State;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.KeyRefused;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.Parallel;
+import io.stillframe.protocol.Span;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the states that may reach a user, and refuses the others with the newest time that works. The rules of {@link Archive} apply. */
 public final class States {
@@ -97,7 +96,10 @@ public final class States {
         View view = judge.lookingFurther(clusterId).view(Scope.ALL).knowingDamaged(lacking);
         List<String> clusters = clusterId != null
                 ? List.of(clusterId.strip())
-                : view.contents().backups().stream().map(BackupSummary::clusterId).distinct().toList();
+                : view.contents().backups().stream()
+                        .map(BackupSummary::clusterId)
+                        .distinct()
+                        .toList();
         return clusters.size() != 1
                 ? Optional.empty()
                 : view.newestRestorable(clusters.getFirst(), Long.MAX_VALUE).stream()
@@ -163,7 +165,8 @@ public final class States {
         String fault;
         try {
             fault = new FileCheck(inventory.destination(), backup.id()).firstFault(files, backup, span);
-            if (fault == null && new SectionCheck(inventory.manifests(), files, backup).passes(span, RECHECKED_BYTES_MAX)) {
+            if (fault == null
+                    && new SectionCheck(inventory.manifests(), files, backup).passes(span, RECHECKED_BYTES_MAX)) {
                 return;
             }
         } catch (ArchiveException failure) {

@@ -10,16 +10,10 @@ import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
-import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.RoundReplaced;
-import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.Tiling;
-import io.stillframe.archive.format.VersionSource;
-import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.Version;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -263,7 +256,8 @@ final class Verifier {
         checks.submit(() -> {
             try {
                 Fingerprint.Builder hash = new Fingerprint.Builder();
-                new SectionCheck(manifests, files, backup).check(piece, hashed ? version -> hash.add(version.seenAt(backup.asOf())) : _ -> {});
+                new SectionCheck(manifests, files, backup)
+                        .check(piece, hashed ? version -> hash.add(version.seenAt(backup.asOf())) : _ -> {});
                 return new Checked(backup, section, hash.build(), null);
             } catch (ArchiveException e) {
                 return new Checked(backup, section, Fingerprint.EMPTY, e);

@@ -1,23 +1,22 @@
 package io.stillframe.archive;
 
-import java.util.HashMap;
-
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
-import io.stillframe.archive.destination.ArchiveException;
-import java.util.NavigableMap;
-import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Optional;
-import java.util.Set;
 import java.util.List;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A collection at one reading, in which each backup has a {@link Standing}. Whoever chooses among backups asks here, with
@@ -57,7 +56,8 @@ public final class View {
     public boolean has(BackupSummary backup, Standing standing) {
         String id = backup.id();
         return switch (standing) {
-            case DAMAGED_MANIFEST -> hidden.containsKey(id) && !contents.unreadable().contains(id);
+            case DAMAGED_MANIFEST ->
+                hidden.containsKey(id) && !contents.unreadable().contains(id);
             case UNREADABLE -> contents.unreadable().contains(id);
             case DAMAGED_DATA -> foundDamaged.contains(id) || noted().badData().contains(id);
             case BUILT_ON_LOST_WRITES -> lostWrites().merged().contains(id);
@@ -142,8 +142,9 @@ public final class View {
                 .or(() -> wayRound(shortest, careful))
                 .or(() -> Optional.of(shortest).filter(this::wasEverSo))
                 .or(() -> wayRound(shortest, lenient))
-                .orElseThrow(() -> ArchiveException.refused("backup " + shortest.ids().getLast() + DamageNotes.NEVER_WAS
-                        + ". Choose a time before the repair, or after the next full backup"));
+                .orElseThrow(() ->
+                        ArchiveException.refused("backup " + shortest.ids().getLast() + DamageNotes.NEVER_WAS
+                                + ". Choose a time before the repair, or after the next full backup"));
     }
 
     /** The same by the manifests alone. */
@@ -156,7 +157,9 @@ public final class View {
         Route furthest = fitFor(purpose).lineOf(full).onwardFrom(full);
         return wasEverSo(furthest)
                 ? furthest
-                : fitFor(purpose.barring(Standing.HOLDS_LOST_WRITES)).lineOf(full).onwardFrom(full);
+                : fitFor(purpose.barring(Standing.HOLDS_LOST_WRITES))
+                        .lineOf(full)
+                        .onwardFrom(full);
     }
 
     /** The cluster's last moment up to the time that can be restored. */
@@ -187,7 +190,8 @@ public final class View {
             BackupSummary listed = hidden.get(id);
             return listed != null
                     ? listed.asOf() > other.asOf()
-                    : !other.isLaterThan(id) || (!quick && inventory.catalogNames().timeOf(id) > other.asOf());
+                    : !other.isLaterThan(id)
+                            || (!quick && inventory.catalogNames().timeOf(id) > other.asOf());
         };
     }
 
@@ -283,15 +287,16 @@ public final class View {
                         TreeMap::new,
                         Collectors.toList()));
         return byKey.entrySet().stream()
-                .map(closed -> "the given key, %s, does not open the backups that are %s (%d, up to %s), so their moments are left out. %s"
-                        .formatted(
-                                keys.givenId(),
-                                closed.getKey(),
-                                closed.getValue().size(),
-                                closed.getValue().getLast().id(),
-                                closed.getValue().getLast().encrypted()
-                                        ? "Give that key, or find out who ran `backup change-key`"
-                                        : "Read those without a key"));
+                .map(closed ->
+                        "the given key, %s, does not open the backups that are %s (%d, up to %s), so their moments are left out. %s"
+                                .formatted(
+                                        keys.givenId(),
+                                        closed.getKey(),
+                                        closed.getValue().size(),
+                                        closed.getValue().getLast().id(),
+                                        closed.getValue().getLast().encrypted()
+                                                ? "Give that key, or find out who ran `backup change-key`"
+                                                : "Read those without a key"));
     }
 
     private DamageNotes.Noted noted() {

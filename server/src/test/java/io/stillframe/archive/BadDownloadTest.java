@@ -1,31 +1,29 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.Configuration;
-import io.stillframe.archive.format.Kind;
-import io.stillframe.archive.format.RangeStarts;
-import io.stillframe.archive.format.BackupSpec;
-
-import java.util.concurrent.atomic.AtomicInteger;
-import io.stillframe.archive.destination.MemoryDestination;
-import java.util.Random;
-import java.util.function.Function;
-import io.stillframe.protocol.Version;
-import java.util.function.Consumer;
-import io.stillframe.archive.destination.Layout;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import io.stillframe.protocol.Span;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
+import static io.stillframe.archive.History.full;
+import static io.stillframe.archive.History.incremental;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.stillframe.archive.History.full;
-import static io.stillframe.archive.History.incremental;
-
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whichever one answer of the store is wrong, every reader does what it would have done without that. */
@@ -78,7 +76,8 @@ class BadDownloadTest {
                 .changes(archive.follower().incrementals(List.of("inc-50-280", "inc-280-300")), 50, Span.ALL));
         List<Version> expected = changes.apply(new Archive(stored, History.KEY));
 
-        withEachAnswerSpoilt(spoiling, archive -> assertThat(changes.apply(archive)).isEqualTo(expected));
+        withEachAnswerSpoilt(
+                spoiling, archive -> assertThat(changes.apply(archive)).isEqualTo(expected));
     }
 
     @ParameterizedTest
@@ -121,7 +120,10 @@ class BadDownloadTest {
         history.backUp(owner, full(300));
         owner.hold("reader", History.CLUSTER, 50, Long.MAX_VALUE);
 
-        withEachAnswerSpoilt(spoiling, archive -> assertThat(History.prune(archive, History.CLUSTER, 400)).isEmpty());
+        withEachAnswerSpoilt(
+                spoiling,
+                archive ->
+                        assertThat(History.prune(archive, History.CLUSTER, 400)).isEmpty());
     }
 
     /** Each run has a copy of the collection, and the next of its downloads spoilt, until a run has no such download. */

@@ -59,9 +59,10 @@ class CollectionRepairTest {
 
         assertThat(History.restore(archive, null)).isEqualTo(history.stateAt(300));
         assertThat(archive.state(250L, null, false).chain().asOf()).isEqualTo(250);
-        assertThat(archive.follower().latest(CLUSTER, 100, false).asOf())
-                .isEqualTo(300);
-        assertThat(archive.follower().following(new Follower.Search(CLUSTER, 100, false, false, Set.of()), 9, 101).asOf())
+        assertThat(archive.follower().latest(CLUSTER, 100, false).asOf()).isEqualTo(300);
+        assertThat(archive.follower()
+                        .following(new Follower.Search(CLUSTER, 100, false, false, Set.of()), 9, 101)
+                        .asOf())
                 .isEqualTo(300);
         assertThat(archive.lineage().reachingBackTo(CLUSTER, 0).asOf()).isEqualTo(300);
         assertThat(archive.beyondTheLog()).containsExactly("inc-100-200", "inc-200-300");

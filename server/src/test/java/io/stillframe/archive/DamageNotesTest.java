@@ -1,8 +1,5 @@
 package io.stillframe.archive;
 
-import io.stillframe.protocol.Span;
-import io.stillframe.archive.format.EncryptionKey;
-
 import static io.stillframe.archive.History.full;
 import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -64,9 +63,7 @@ class DamageNotesTest {
         History.flipABitOf(destination, "full-200");
         archive.verify(null, Runnable::run);
 
-        assertThat(withoutKey.view().restorable())
-                .extracting(Period::to)
-                .containsExactly(300L);
+        assertThat(withoutKey.view().restorable()).extracting(Period::to).containsExactly(300L);
         assertThat(archive.state(null, null, false).chain().ids()).containsExactly("full-100", "inc-100-300");
     }
 
@@ -127,7 +124,8 @@ class DamageNotesTest {
         assertThat(view.backups())
                 .extracting(view::standingOf)
                 .containsExactly(Standing.SOUND, Standing.SOUND, Standing.OTHER_KEY, Standing.OTHER_KEY);
-        assertThat(History.drain(archive.liveKeys(archive.state(140L, null, false).chain(), Span.ALL)))
+        assertThat(History.drain(
+                        archive.liveKeys(archive.state(140L, null, false).chain(), Span.ALL)))
                 .isEqualTo(history.stateAt(140));
         assertThat(startsOfPeriods()).containsExactly(100L, 250L);
     }
@@ -164,8 +162,6 @@ class DamageNotesTest {
     }
 
     private List<Long> startsOfPeriods() {
-        return withoutKey.view().restorable().stream()
-                .map(Period::from)
-                .toList();
+        return withoutKey.view().restorable().stream().map(Period::from).toList();
     }
 }

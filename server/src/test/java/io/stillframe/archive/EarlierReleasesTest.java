@@ -3,10 +3,8 @@ package io.stillframe.archive;
 import static io.stillframe.archive.History.CLUSTER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;

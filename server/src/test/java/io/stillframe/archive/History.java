@@ -1,9 +1,5 @@
 package io.stillframe.archive;
 
-import java.util.zip.CRC32C;
-import io.stillframe.archive.format.Section;
-import io.stillframe.mvcc.Pack;
-
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -14,7 +10,9 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
+import io.stillframe.archive.format.Section;
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.Pack;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -29,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Every version that a cluster ever held: the model that backups are written from and compared with. */

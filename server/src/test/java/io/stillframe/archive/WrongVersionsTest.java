@@ -1,21 +1,21 @@
 package io.stillframe.archive;
 
-import io.stillframe.protocol.Version;
-import java.util.stream.IntStream;
-import io.stillframe.archive.format.Configuration;
-import io.stillframe.archive.destination.MemoryDestination;
-import java.util.Set;
-import org.junit.jupiter.api.BeforeEach;
-import io.stillframe.archive.format.BackupSpec;
-import io.stillframe.archive.format.RangeStarts;
-import org.junit.jupiter.api.Test;
-import io.stillframe.archive.format.Kind;
-import java.util.Random;
-import java.util.List;
+import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.stillframe.archive.History.incremental;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** An incremental has lost a version between its reading and its file, and that key has been overwritten since. */
 class WrongVersionsTest {
@@ -45,7 +45,10 @@ class WrongVersionsTest {
 
     @Test
     void verifyingFindsThat() {
-        assertThat(archive.verify(null, Runnable::run).problems()).singleElement().asString().contains(FAULT);
+        assertThat(archive.verify(null, Runnable::run).problems())
+                .singleElement()
+                .asString()
+                .contains(FAULT);
     }
 
     @Test

@@ -56,7 +56,8 @@ class LostNewestTest extends ClusterFixture {
         destination.files().keySet().removeIf(name -> logIsLost && name.startsWith(Layout.LOG));
         archive.reindex();
 
-        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/")).hasMessageContainingAll(REFUSAL, "--as-of " + full);
+        assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/"))
+                .hasMessageContainingAll(REFUSAL, "--as-of " + full);
     }
 
     @Test
@@ -78,7 +79,8 @@ class LostNewestTest extends ClusterFixture {
         assertThatThrownBy(() -> archive.state(null, null, false)).hasMessageContainingAll(lost, "such as " + full);
 
         archive.deletions().delete(Set.of(lost), Long.MAX_VALUE, Runnable::run);
-        assertThat(cluster.completed(cluster.startReplace(NEWEST, "key/")).asOf()).isEqualTo(full);
+        assertThat(cluster.completed(cluster.startReplace(NEWEST, "key/")).asOf())
+                .isEqualTo(full);
     }
 
     @ParameterizedTest

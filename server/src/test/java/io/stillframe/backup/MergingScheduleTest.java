@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.Proof;

@@ -1,10 +1,9 @@
 package io.stillframe.backup;
 
-import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.destination.Layout;
-
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.RoundId;
@@ -29,8 +28,10 @@ final class Omissions {
     static boolean tryPlantInFile(Archive archive, MemoryDestination files, String clusterId, long timestamp) {
         return tryReplace(archive, clusterId, timestamp, (backup, spec, versions) -> {
             History.backUpWrongly(archive, spec, versions, without(timestamp, versions));
-            files.files().keySet().removeIf(name -> name.startsWith(Layout.folderOf(backup.id()) + "/")
-                    || name.equals(Layout.manifestOf(backup.id())));
+            files.files()
+                    .keySet()
+                    .removeIf(name -> name.startsWith(Layout.folderOf(backup.id()) + "/")
+                            || name.equals(Layout.manifestOf(backup.id())));
             archive.reindex();
         });
     }
@@ -40,7 +41,9 @@ final class Omissions {
     }
 
     private static List<Version> without(long timestamp, List<Version> versions) {
-        return versions.stream().filter(version -> version.timestamp() != timestamp).toList();
+        return versions.stream()
+                .filter(version -> version.timestamp() != timestamp)
+                .toList();
     }
 
     private static boolean tryReplace(Archive archive, String clusterId, long timestamp, Replacer replacer) {

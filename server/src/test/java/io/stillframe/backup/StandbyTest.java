@@ -1,15 +1,12 @@
 package io.stillframe.backup;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.stillframe.archive.destination.Layout;
-
 import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
@@ -38,6 +35,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class StandbyTest extends ClusterFixture {
     private static final int KEYS = 300;

@@ -1,8 +1,8 @@
 package io.stillframe.archive.destination;
 
 import java.util.function.Supplier;
-import org.slf4j.LoggerFactory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads again before it believes that a file is damaged or missing. A store, a proxy or a network card may spoil one

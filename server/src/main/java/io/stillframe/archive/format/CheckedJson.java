@@ -1,7 +1,5 @@
 package io.stillframe.archive.format;
 
-import io.stillframe.archive.destination.Downloads;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,6 +10,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.stillframe.archive.format;
 
-import java.util.Objects;
-
 import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.archive.destination.Destination;
@@ -11,6 +9,7 @@ import io.stillframe.mvcc.Pack;
 import io.stillframe.protocol.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,9 @@ public final class DataFileWriter {
 
     /** Says that the versions added since the last piece are all that lie between the cursors. */
     public void endPiece(Cursor start, Cursor end) {
-        Piece piece = section == null ? new Piece(start, end, null) : new Piece(start, end, section.finish(), section.checksum());
+        Piece piece = section == null
+                ? new Piece(start, end, null)
+                : new Piece(start, end, section.finish(), section.checksum());
         check(section == null || (piece.covers(firstAdded) && piece.covers(lastAdded)), "a piece holds its versions");
         pieces.add(piece);
         section = null;
@@ -102,7 +103,9 @@ public final class DataFileWriter {
 
     private Piece withFileSize(Piece piece) {
         Section stored = piece.section();
-        return stored == null ? piece : new Piece(piece.start(), piece.end(), stored.inFileOf(storedBytes), piece.checksum());
+        return stored == null
+                ? piece
+                : new Piece(piece.start(), piece.end(), stored.inFileOf(storedBytes), piece.checksum());
     }
 
     private void append(byte[] part) {

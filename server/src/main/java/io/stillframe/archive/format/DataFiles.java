@@ -1,11 +1,10 @@
 package io.stillframe.archive.format;
 
-import io.stillframe.archive.destination.Downloads;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -63,7 +62,11 @@ public final class DataFiles {
                 .build();
     }
 
-    private DataFiles(DataFiles shared, @Nullable EncryptionKey key, BiFunction<Section, FileBytes, FileBytes> access, boolean checksWholePieces) {
+    private DataFiles(
+            DataFiles shared,
+            @Nullable EncryptionKey key,
+            BiFunction<Section, FileBytes, FileBytes> access,
+            boolean checksWholePieces) {
         this.checksWholePieces = checksWholePieces;
         this.key = key;
         this.access = access;
@@ -138,7 +141,9 @@ public final class DataFiles {
         SectionReader reader = open(section, index -> index.blocksOf(span), span, readAheadBytes, wholeBytesMax);
         if (reader.hasAllBlocksOf(section)) {
             reader.expect(piece.checksum());
-        } else if (checksWholePieces && piece.checksum() != null && span.contains(piece.start().key())) {
+        } else if (checksWholePieces
+                && piece.checksum() != null
+                && span.contains(piece.start().key())) {
             readWhole(piece, readAheadBytes).offerTo(_ -> true);
         }
         return reader;
@@ -176,7 +181,8 @@ public final class DataFiles {
             int wholeBytesMax) {
         boolean whole = section.offset() >= 0 && section.storedBytes() > 0 && section.storedBytes() <= wholeBytesMax;
         FileBytes file = stored(section);
-        Opened opened = whole ? checked(section, file, from -> fetchWhole(section, from)) : new Opened(index(section), null);
+        Opened opened =
+                whole ? checked(section, file, from -> fetchWhole(section, from)) : new Opened(index(section), null);
         SectionIndex index = opened.index();
         byte[] held = opened.held();
         BlockCodec codec = new BlockCodec(section.file(), key, index.footer().salt());

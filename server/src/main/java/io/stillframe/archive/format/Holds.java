@@ -1,11 +1,10 @@
 package io.stillframe.archive.format;
 
-import io.stillframe.archive.destination.Downloads;
-
 import static io.stillframe.runtime.Invariants.check;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import java.time.Duration;
 import java.util.Comparator;

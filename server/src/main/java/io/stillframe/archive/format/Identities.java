@@ -1,9 +1,8 @@
 package io.stillframe.archive.format;
 
-import io.stillframe.archive.destination.Downloads;
-
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.destination.UploadLimits;
@@ -93,8 +92,10 @@ public final class Identities implements Keyring.EarlierKeys {
     }
 
     private Identity read(long number) {
-        Identity identity =
-                Downloads.present(nameOf(number), () -> CheckedJson.read(destination, nameOf(number), Identity.FORMAT_WITH_LOG, Identity.class, "key_file"));
+        Identity identity = Downloads.present(
+                nameOf(number),
+                () -> CheckedJson.read(
+                        destination, nameOf(number), Identity.FORMAT_WITH_LOG, Identity.class, "key_file"));
         if (identity == null) {
             throw new ArchiveException(nameOf(number) + " is listed, but cannot be read yet", true, null);
         }

@@ -1,7 +1,6 @@
 package io.stillframe.archive.format;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;

@@ -1,9 +1,8 @@
 package io.stillframe.archive.format;
 
-import io.stillframe.archive.destination.Downloads;
-
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.protocol.Json;

@@ -1,10 +1,7 @@
 package io.stillframe.archive.format;
 
-import java.util.zip.CRC32C;
-
-import io.stillframe.archive.destination.Downloads;
-
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Downloads;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
@@ -15,6 +12,7 @@ import io.stillframe.protocol.Version;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A section's versions within a span. It fetches only the blocks that the span needs, and checks each before use. */

@@ -1,7 +1,5 @@
 package io.stillframe.archive.format;
 
-import java.util.zip.CRC32C;
-
 import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.mvcc.Cursor;
@@ -10,6 +8,7 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes versions, given in order, as one section. */

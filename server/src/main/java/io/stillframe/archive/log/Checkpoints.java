@@ -144,7 +144,9 @@ final class Checkpoints {
     }
 
     void restoreThatCopy(Entry entry) {
-        entry.checkpoint().stream().limit(1).forEach(part -> twins.restoreCopy(nameOf(part), Layout.LOG, stored -> decode(part, stored)));
+        entry.checkpoint().stream()
+                .limit(1)
+                .forEach(part -> twins.restoreCopy(nameOf(part), Layout.LOG, stored -> decode(part, stored)));
     }
 
     /** Throws the store's own refusal. */

@@ -1,11 +1,9 @@
 package io.stillframe.archive.log;
 
-import io.stillframe.archive.destination.FileFault;
-
-import io.stillframe.archive.destination.Downloads;
-
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.destination.Downloads;
+import io.stillframe.archive.destination.FileFault;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

@@ -1,7 +1,5 @@
 package io.stillframe.backup.export;
 
-import org.jspecify.annotations.Nullable;
-
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.Fingerprint;
@@ -12,6 +10,7 @@ import io.stillframe.backup.work.Totals;
 import io.stillframe.mvcc.Pack;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where exported versions go. One worker at a time uses it, and an abandoned one leaves nothing behind. */
 interface Sink {

@@ -1,10 +1,9 @@
 package io.stillframe.backup.jobs;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,11 +117,26 @@ public record Following(
                 ? null
                 : new Round(Way.UNPLANNED, List.of(), round.furthest(), false);
         boolean roundFailed = round != null && round.way() != Way.UNPLANNED;
-        return new Following(rounds, unplanned, promotion, reason, forKey, roundFailed ? failures + 1 : failures, carefulBefore, suspects);
+        return new Following(
+                rounds,
+                unplanned,
+                promotion,
+                reason,
+                forKey,
+                roundFailed ? failures + 1 : failures,
+                carefulBefore,
+                suspects);
     }
 
     Following promoted(Promotion asked) {
         return new Following(
-                rounds, round, asked.compareTo(promotion) > 0 ? asked : promotion, problem, needsKey, failures, carefulBefore, suspects);
+                rounds,
+                round,
+                asked.compareTo(promotion) > 0 ? asked : promotion,
+                problem,
+                needsKey,
+                failures,
+                carefulBefore,
+                suspects);
     }
 }

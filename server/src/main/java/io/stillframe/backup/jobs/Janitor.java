@@ -1,19 +1,18 @@
 package io.stillframe.backup.jobs;
 
-import java.util.Comparator;
-import java.util.stream.Collectors;
-
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,9 +59,11 @@ final class Janitor {
         Set<List<String>> seen = new HashSet<>();
         return ended.stream()
                 .filter(job -> job.kind().isBackup())
-                .flatMap(job -> Sighting.of(job, term.cluster().clusterId()).stream().map(sighting -> Map.entry(job.id(), sighting)))
+                .flatMap(job -> Sighting.of(job, term.cluster().clusterId()).stream()
+                        .map(sighting -> Map.entry(job.id(), sighting)))
                 .sorted(Comparator.comparingLong(witness -> -witness.getValue().asOf()))
-                .filter(witness -> seen.add(List.of(witness.getValue().uri(), witness.getValue().cluster())))
+                .filter(witness -> seen.add(
+                        List.of(witness.getValue().uri(), witness.getValue().cluster())))
                 .limit(WITNESSES_MAX)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());

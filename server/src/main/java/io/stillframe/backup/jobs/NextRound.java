@@ -1,25 +1,25 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.archive.Archive;
-import io.stillframe.runtime.Futures;
-import io.stillframe.protocol.Timestamps;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.List;
-import io.stillframe.archive.format.Configuration;
-import io.stillframe.protocol.StillframeException;
-import io.stillframe.archive.Follower;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.archive.format.Window;
-import io.stillframe.archive.Chain;
-import java.util.Optional;
-import io.stillframe.archive.destination.ArchiveException;
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Chain;
+import io.stillframe.archive.Follower;
+import io.stillframe.archive.Follower.Search;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.Window;
 import io.stillframe.backup.jobs.Following.Promotion;
 import io.stillframe.backup.jobs.Following.Round;
 import io.stillframe.backup.jobs.Following.Way;
-import io.stillframe.archive.Follower.Search;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Timestamps;
+import io.stillframe.runtime.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Standby} does next, and the newest configuration in the backups that it will read.
@@ -92,7 +92,8 @@ record NextRound(Round round, @Nullable Configuration configuration) {
             this.follower = archive.follower();
             this.following = plan.following();
             this.reached = plan.asOf();
-            this.least = following.round() == null ? reached + 1 : following.round().asOf();
+            this.least =
+                    following.round() == null ? reached + 1 : following.round().asOf();
             this.opensAt = opensAt;
             this.fullsAfter = reached;
         }
@@ -124,7 +125,8 @@ record NextRound(Round round, @Nullable Configuration configuration) {
             }
             Chain changes = follower.withTheirFiles(listed);
             boolean undoes = changes.asOf() < least;
-            if (follower.keepLostWrites(changes, new Window(reached, following.round() == null || undoes ? reached : least))) {
+            if (follower.keepLostWrites(
+                    changes, new Window(reached, following.round() == null || undoes ? reached : least))) {
                 fullsAfter = 0;
                 return Optional.empty();
             }
@@ -141,7 +143,8 @@ record NextRound(Round round, @Nullable Configuration configuration) {
 
         private NextRound of(Way way, Chain chain) {
             return new NextRound(
-                    new Round(way, chain.ids(), chain.asOf(), chain.asOf() >= opensAt, chain.asOf() < least ? least : 0),
+                    new Round(
+                            way, chain.ids(), chain.asOf(), chain.asOf() >= opensAt, chain.asOf() < least ? least : 0),
                     archive.configurationOf(chain));
         }
     }

@@ -1,16 +1,14 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.backup.work.Strays;
-
-import io.stillframe.backup.api.RestoreMode;
-
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Renaming;
+import io.stillframe.backup.work.Strays;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
@@ -30,14 +28,16 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
         String source = order.collection().cluster();
         Archive.State state = order.mode() == RestoreMode.FOLLOW
                 ? archive.states().toFollow(source, order.acceptsIncomplete())
-                : archive.states().toRestore(
-                        order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
-                        source,
-                        Renaming.orNone(order.renaming()).sourceOf(order.span()),
-                        order.acceptsIncomplete());
+                : archive.states()
+                        .toRestore(
+                                order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
+                                source,
+                                Renaming.orNone(order.renaming()).sourceOf(order.span()),
+                                order.acceptsIncomplete());
         cluster.requireMeant(state.chain(), order, archive);
         if (order.asOf() == JobCalls.NEWEST) {
-            archive.requireNoneLost(state.chain(), cluster.savedThrough(state.chain(), order.collection(), Strays.idOf(archive)));
+            archive.requireNoneLost(
+                    state.chain(), cluster.savedThrough(state.chain(), order.collection(), Strays.idOf(archive)));
         }
         return state;
     }

@@ -1,14 +1,12 @@
 package io.stillframe.backup.jobs;
 
-import java.util.HashSet;
-import io.stillframe.storage.row.Row;
-
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.backup.work.Location;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.stillframe.backup.jobs;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The collection at the URI is known to have had the cluster's state at this time.
@@ -24,10 +24,14 @@ public record Sighting(
             return Optional.empty();
         }
         if (job.plan() instanceof BackupPlan backup) {
-            return Optional.of(new Sighting(job.order().collection().uri(), ownCluster, backup.asOf(), backup.collectionId()));
+            return Optional.of(
+                    new Sighting(job.order().collection().uri(), ownCluster, backup.asOf(), backup.collectionId()));
         }
         return Optional.ofNullable(job.sourceCluster())
                 .map(source -> new Sighting(
-                        job.order().collection().uri(), source, job.asOf(), job.restore().source().collectionId()));
+                        job.order().collection().uri(),
+                        source,
+                        job.asOf(),
+                        job.restore().source().collectionId()));
     }
 }

@@ -1,8 +1,5 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.protocol.StillframeException;
-import io.stillframe.protocol.ErrorCode;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -19,8 +16,9 @@ import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
 import io.stillframe.environment.Feature;
-import io.stillframe.environment.Release;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
@@ -177,7 +175,8 @@ final class Standby {
             case UNPLANNED -> throw Invariants.broken("only a planned round is applied");
         };
         return fences.walk(span -> fence.raiseAbove(span, plan.baselineAt()))
-                .thenCompose(_ -> round.chain().isEmpty() ? fences.dispatch(work) : unlessStuck(job, run, fences.dispatch(work)))
+                .thenCompose(_ ->
+                        round.chain().isEmpty() ? fences.dispatch(work) : unlessStuck(job, run, fences.dispatch(work)))
                 .thenCompose(_ -> {
                     Job reached = job.with(plan.caughtUpTo(round.asOf()));
                     if (round.way() == Way.EXPIRY) {

@@ -1,25 +1,26 @@
 package io.stillframe.backup.export;
 
-import io.stillframe.archive.destination.UploadLimits;
-import io.stillframe.archive.Archive;
-import io.stillframe.protocol.Version;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.stillframe.archive.format.Positions;
-import io.stillframe.mvcc.Cursor;
-import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.format.Piece;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.stillframe.flow.MemoryBudget;
-import io.stillframe.mvcc.Pack;
-import java.util.stream.Gatherers;
-import io.stillframe.backup.work.Extent;
-import io.stillframe.archive.History;
-import org.junit.jupiter.api.Test;
-import java.util.function.Predicate;
-import java.util.Random;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.History;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.UploadLimits;
+import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.format.Positions;
+import io.stillframe.backup.work.Extent;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.Pack;
+import io.stillframe.protocol.Version;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file is stored only if it holds the versions that a second replica has confirmed. */
 class ConfirmedChecksumTest {
@@ -51,7 +52,8 @@ class ConfirmedChecksumTest {
 
     private void addPages(Predicate<Version> reachesTheFile) {
         Cursor start = Positions.EDGE;
-        for (List<Version> page : versions.stream().gather(Gatherers.windowFixed(9)).toList()) {
+        for (List<Version> page :
+                versions.stream().gather(Gatherers.windowFixed(9)).toList()) {
             for (Version version : page.stream().filter(reachesTheFile).toList()) {
                 batch.add(start, Pack.of(version));
             }
