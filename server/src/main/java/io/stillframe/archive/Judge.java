@@ -46,12 +46,12 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
 
     /** For a choice that gives a route or refuses. */
     Chosen require(Scope scope, Function<View, Route> choice) {
-        return requireNonNull(choose(scope, choice::apply));
+        return requireNonNull(choose(scope, choice));
     }
 
     /** Null if the choice is. If a manifest turns out to be damaged, it chooses again without that backup. */
     @Nullable
-    Chosen choose(Scope scope, Function<View, @Nullable Route> choice) {
+    Chosen choose(Scope scope, Function<View, ? extends @Nullable Route> choice) {
         Set<String> suspects = new HashSet<>();
         while (true) {
             View view = view(scope, suspects);
