@@ -1,7 +1,5 @@
 # Wall clocks that were ahead at a start were believed for good
 
-**Open** for a start after an outage, which cannot be fixed.
-
 **Found by** reading, and then shown on real processes of 0.7.0. Three nodes rebooted with clocks a year ahead, which were set right seconds later. A key with
 a day to live was gone, and cluster time stayed a year ahead.
 
@@ -26,3 +24,8 @@ Those show that the clocks were wrong either before or now, though not which. So
 the operator about more. That holds once every node is upgraded. The tests are `WallClockTest.oneThatLastsWaitsForTheOperator` and the one after it.
 
 Its cost is that a cluster which started on slow clocks lags until an operator acts. Meanwhile deadlines that are times of day pass late, and so do schedules.
+
+**Fourth fix.** That no rule gives the right answer in both cases does not rule out a refusal in both. A later study showed on real processes that 30 s of clocks three days ahead
+also pruned every backup, and that a jump of 58 s, which the default allowed, freed a lock of 50 s after 5. Ages now count [running time](../running-time.md), every
+outage of over a minute is [on probation](../outage-on-probation.md), and `clock.max-jump` is a second. The wait for an outage of 90 days is gone. The tests are
+`OutageOnProbationTest` and the `probation` scenario. Clocks that stay wrong through the probation are now a stated assumption.

@@ -319,6 +319,11 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     private void onFailure(Response.Failure failure) {
         problem = failure.message();
+        if (!unsettled && failure.equals(Response.Failure.OUTAGE_IN_DOUBT)) {
+            // It may last for minutes, and retries would hold up the requests that can be served.
+            fail(failure.code(), failure.message());
+            return;
+        }
         switch (failure.code()) {
             case UNKNOWN, UNAVAILABLE, NOT_HERE -> {
                 unsettled |= failure.code() == ErrorCode.UNKNOWN && mayWrite();

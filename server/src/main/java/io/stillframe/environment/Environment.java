@@ -30,6 +30,11 @@ public interface Environment extends ClientEnvironment, Tuning {
     /** Nanoseconds since 1970 by this machine's clock, which may be wrong by any amount. */
     long wallNanos();
 
+    /** Whether a time service has lately told the kernel that the wall clock is right to a few seconds. */
+    default boolean isWallClockSynchronised() {
+        return false;
+    }
+
     /**
      * The clock for leases and cluster time. Unlike a loop's, it goes on while the machine is suspended, and nothing
      * that sets the wall clock changes its rate. Only differences mean anything.

@@ -49,6 +49,11 @@ interface Backend {
         return now();
     }
 
+    /** Whether cluster time may have yet to take up an outage, so that no key's remaining lifetime is known. */
+    default boolean timeMayLag() {
+        return false;
+    }
+
     /**
      * Does work that would hold up this loop's other connections on another loop, with that loop's backend. It is not
      * ordered with calls that are under way here.

@@ -130,6 +130,11 @@ record ClientBackend(
     }
 
     @Override
+    public boolean timeMayLag() {
+        return local.timeMayLag();
+    }
+
+    @Override
     public void shedLarge() {
         client.shedLargeRequests();
     }

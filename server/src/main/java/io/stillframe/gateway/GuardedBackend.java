@@ -71,6 +71,11 @@ record GuardedBackend(Backend store, Pass pass) implements Backend {
     }
 
     @Override
+    public boolean timeMayLag() {
+        return store.timeMayLag();
+    }
+
+    @Override
     public <T> CompletableFuture<T> aside(Function<Backend, CompletableFuture<T>> work) {
         return store.aside(other -> work.apply(new GuardedBackend(other, pass)));
     }

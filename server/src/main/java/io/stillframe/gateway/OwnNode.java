@@ -13,6 +13,9 @@ public interface OwnNode {
 
     Cuts cuts();
 
+    /** See {@link Backend#timeMayLag}. */
+    boolean timeMayLag();
+
     /** Whether the metadata leader has told this node that some node still runs 0.6.0. */
     boolean awaitsUpgrade();
 }

@@ -2,6 +2,7 @@ package io.stillframe.gateway;
 
 import io.stillframe.gateway.Outlines.Outline;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -10,6 +11,7 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +92,9 @@ sealed interface RedisOperation {
                         .map(Version::key)
                         .limit(1)
                         .toList();
+                if (!limited.isEmpty() && backend.timeMayLag()) {
+                    return Futures.failed(ErrorCode.UNAVAILABLE, Response.Failure.OUTAGE_IN_DOUBT.message());
+                }
                 return limited.isEmpty()
                         ? CompletableFuture.completedFuture(reply.apply(first, 0L))
                         : backend.now(limited)

@@ -118,6 +118,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public boolean isWallClockSynchronised() {
+        return TimeService.isSynchronised();
+    }
+
+    @Override
     public long wallNanos() {
         return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Timestamp;
 import io.stillframe.protocol.UnsettledPeriod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -178,6 +179,21 @@ public final class Admin {
     }
 
     public record DeclaredLost(int lost, List<Integer> unreachable) {}
+
+    /** An operator says that most wall clocks are right, so cluster time moves up to them. It needs no metadata leader. */
+    public record AcceptClocks() implements Directive<ClocksAccepted> {
+        @Override
+        public String subject() {
+            return "cluster time";
+        }
+
+        @Override
+        public int decider() {
+            return RECEIVER;
+        }
+    }
+
+    public record ClocksAccepted(@Timestamp long now, long jumpedSeconds) {}
 
     /** Lists ranges in key order, from the one that holds a key. */
     public record ListRanges(Key from) implements Call<RangeList> {

@@ -64,9 +64,9 @@ public final class Setting<T> {
     /** It counts once every node runs 0.7.1 or later. */
     public static final Setting<Duration> MAX_JUMP = define(
             "clock.max-jump",
-            "1m",
+            "1s",
             duration("1s"),
-            "Most that running cluster time jumps to wall clocks that are ahead");
+            "Most that cluster time jumps, unasked, to wall clocks that its own ticks contradict");
 
     public static final Setting<Long> RANGE_MAX_SIZE =
             define("range.max-size", "512MiB", size("64KiB", "64GiB"), "A larger range splits");

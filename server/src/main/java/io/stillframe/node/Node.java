@@ -146,6 +146,12 @@ public final class Node implements Self, OwnNode {
         return files.refusesPreviousRelease();
     }
 
+    @Override
+    public boolean timeMayLag() {
+        Ranges ranges = ranges();
+        return ranges != null && ranges.timelines().clock().mayLag();
+    }
+
     /** The least time that a write takes here, or {@link Long#MAX_VALUE} while the node does not know cluster time. */
     long clockUncertaintyNanos() {
         Ranges ranges = ranges();

@@ -25,6 +25,8 @@ public interface TimelinePort {
      * @param covered the spans in which the silent nodes that it was told of could not take writes by themselves
      * @param resumed whether it has kept its clock in the established timeline through a restart
      * @param givenUpTime what such a clock shows if the node has since given it up, or else 0; 0 from version 0.7.0 and before
+     * @param latestByTicks see {@link io.stillframe.range.clock.Timelines#latestByTicks}
+     * @param synchronised whether a time service vouches for its wall clock
      * @param fellows the members of its replicas' ranges; null from version 0.5.0 and before
      * @param partners null from version 0.6.0 and before
      * @param sharedVoters the voters of those of its ranges in which it and other members of its timelines are a
@@ -37,6 +39,8 @@ public interface TimelinePort {
             List<Span> covered,
             boolean resumed,
             long givenUpTime,
+            long latestByTicks,
+            boolean synchronised,
             @Nullable List<Integer> fellows,
             @Nullable Partners partners,
             @Nullable List<List<Integer>> sharedVoters) {}
@@ -61,6 +65,9 @@ public interface TimelinePort {
     CompletableFuture<Void> resume(List<Charter> saved, ClockMemo memo);
 
     CompletableFuture<Void> giveUpClocks();
+
+    /** See {@link io.stillframe.range.clock.Timelines#settle}. */
+    CompletableFuture<Void> settle();
 
     CompletableFuture<Survey> survey(List<Integer> silent);
 

@@ -140,6 +140,8 @@ class FeedInRepairTest {
     private ChangePage pageBeyondARepair() {
         form(3);
         pass(3);
+        // The outage that the survivor's clock shows needs no probation.
+        cluster.set("clock.max-jump", "2m");
         SimMachine survivor = node(3).process().machine();
         node(3).cutPower();
         survivor.setWallError(Duration.ofMinutes(-1));

@@ -139,6 +139,7 @@ class OutageAgesTest extends ClusterFixture {
         }
         cluster.nodes.forEach(TestNode::start);
         pass(15);
+        cluster.call(new Admin.AcceptClocks());
         long after = put();
         assertThat(Duration.ofNanos(after - before)).isGreaterThan(Duration.ofDays(3));
         return after;

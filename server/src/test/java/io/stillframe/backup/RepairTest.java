@@ -420,15 +420,31 @@ class RepairTest extends RepairFixture {
     }
 
     @Test
+    void anOutageOnProbationHoldsTheRepairUpUntilTheClocksAreAccepted() {
+        form(3);
+        machine(3).setTimeService(false);
+        node(3).cutPower();
+        pass(120);
+        long stamp = cluster.await(() -> cluster.client.put(key(0), new byte[1]));
+        destroy(1, 2);
+        node(3).start();
+        pass(1);
+
+        cluster.until(this::usual, report -> String.valueOf(report.waitingFor()).contains("clock accept"));
+        cluster.call(new Admin.AcceptClocks());
+
+        assertThat(spanOfFirstKey(repair(usual())).openedAt()).isGreaterThan(stamp);
+    }
+
+    @Test
     void aSchedulesBackupShowsThatAllClocksAreSlow() {
         form(3);
         schedule();
         long stamp = loseAWriteUnseenByASlowClock(60, () -> cluster.call(new ScheduleCalls.PauseSchedule(1)));
 
-        assertThatThrownBy(() -> repair(usual())).hasMessageContainingAll("the newest backup", "start them again");
+        assertThatThrownBy(() -> repair(usual())).hasMessageContainingAll("the newest backup", "clock accept");
         machine(3).setWallError(Duration.ZERO);
-        node(3).process().kill();
-        node(3).start();
+        cluster.call(new Admin.AcceptClocks());
 
         assertThat(spanOfFirstKey(repair(usual())).openedAt()).isGreaterThan(stamp);
     }
@@ -500,6 +516,8 @@ class RepairTest extends RepairFixture {
 
     private long loseAWriteUnseenByASlowClock(int slowSeconds, Runnable beforeTheWrite) {
         SimMachine survivor = machine(3);
+        // The outage that its clock shows needs no probation.
+        cluster.set("clock.max-jump", "2m");
         node(3).cutPower();
         survivor.setWallError(Duration.ofSeconds(-slowSeconds));
         pass(120);

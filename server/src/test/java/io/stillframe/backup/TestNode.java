@@ -183,6 +183,11 @@ final class TestNode implements NodeConfig.Listener, Environment {
     }
 
     @Override
+    public boolean isWallClockSynchronised() {
+        return process.isWallClockSynchronised();
+    }
+
+    @Override
     public long wallNanos() {
         return process.wallNanos();
     }

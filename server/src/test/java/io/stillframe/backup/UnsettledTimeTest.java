@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class UnsettledTimeTest extends ClusterFixture {
     @Test
     void backupsCarryThePeriodsOfTheirHistory() {
+        cluster.set("clock.max-jump", "2m");
         cluster.load(10, 10);
         JobInfo full = cluster.completed(cluster.startFull());
         pass(5);

@@ -10,6 +10,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Now;
 import io.stillframe.protocol.NowIn;
 import io.stillframe.protocol.Span;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 
 /**
  * Clients of an idle cluster ask for the time in every way, while all machines lose power again and again. No answer may be
- * from before an outage that had ended, and no write may ever be stamped at or below an answer.
+ * from before an outage that had ended and is not on probation, and no write may ever be stamped at or below an answer.
  */
 public final class TimeScenario {
     private static final int POWER_CUTS = 4;
@@ -126,10 +127,11 @@ public final class TimeScenario {
 
     private void ask(String what, Supplier<CompletableFuture<Long>> question, boolean isNow) {
         long least = isNow ? outageEnd - LAG_NANOS_MAX : 0;
+        boolean askedOnProbation = isOnProbation();
         question.get().whenComplete((time, failure) -> {
             if (failure == null) {
                 simulator.count("times shown by " + what);
-                if (time < least) {
+                if (time < least && !askedOnProbation && !isOnProbation()) {
                     fail(what + " is from " + (outageEnd - time) / 1e9 + " s before the outage's end");
                 }
                 shown = Math.max(shown, time);
@@ -138,6 +140,11 @@ public final class TimeScenario {
             simulator.after(
                     simulator.between(Duration.ofMillis(5), Duration.ofMillis(500)), () -> ask(what, question, isNow));
         });
+    }
+
+    /** Only clocks that no time service vouches for may lead to that. {@link ProbationScenario} checks what is served then. */
+    private boolean isOnProbation() {
+        return !wallError.isZero() && cluster.clocksOfWriters().stream().anyMatch(ClusterClock::mayLag);
     }
 
     /** Real writes would log the time, so the clocks are looked at instead. */

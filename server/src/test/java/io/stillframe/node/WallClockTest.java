@@ -80,9 +80,9 @@ class WallClockTest {
         setWallErrors(cluster.nodes, JUMP);
         cluster.runFor(Duration.ofMinutes(11));
         assertThat(cluster.get("lease")).isEmpty();
-        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("raise clock.max-jump"));
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("clock accept"));
 
-        cluster.set("clock.max-jump", "9h");
+        cluster.call(new Admin.AcceptClocks());
         cluster.runFor(Duration.ofSeconds(10));
         assertThat(offBy(cluster, cluster.nodes.getFirst())).isLessThan(Duration.ofMillis(500));
         assertThat(cluster.status().warnings()).isEmpty();
@@ -138,11 +138,14 @@ class WallClockTest {
     }
 
     @Test
-    void aSmallJumpForwardThatLastsIsFollowed() {
+    void aSmallJumpForwardThatLastsIsFollowedOnlyIfTheSettingAllowsIt() {
         TestCluster cluster = TestCluster.of(3);
 
         setWallErrors(cluster.nodes, Duration.ofSeconds(50));
         cluster.runFor(Duration.ofSeconds(610));
+        assertThat(offBy(cluster, cluster.nodes.getFirst())).isGreaterThan(Duration.ofSeconds(49));
+        cluster.set("clock.max-jump", "1m");
+        cluster.runFor(Duration.ofSeconds(10));
 
         assertThat(offBy(cluster, cluster.nodes.getFirst())).isLessThan(Duration.ofMillis(500));
         assertThat(cluster.status().warnings()).isEmpty();
@@ -465,7 +468,7 @@ class WallClockTest {
 
     @Test
     void norDoClocksThatAreHoursAhead() {
-        KnownIssue.expectedToFail("error of cluster time", () -> assertPassingErrorAtAStartIsIgnored(JUMP));
+        assertPassingErrorAtAStartIsIgnored(JUMP);
     }
 
     @Test
@@ -493,7 +496,7 @@ class WallClockTest {
     @Test
     void anOutageOfAYearIsBelievedAfterTenMinutes() {
         TestCluster cluster = startedAgainWith(Duration.ofDays(365));
-        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("off for 365 days"));
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("off for 8760:0"));
 
         cluster.runFor(Duration.ofMinutes(9));
 

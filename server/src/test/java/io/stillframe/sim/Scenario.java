@@ -9,6 +9,7 @@ import io.stillframe.node.CostScenario;
 import io.stillframe.node.CrowdedScenario;
 import io.stillframe.node.OutageScenario;
 import io.stillframe.node.PauseScenario;
+import io.stillframe.node.ProbationScenario;
 import io.stillframe.node.RightsScenario;
 import io.stillframe.node.TimeScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
@@ -74,6 +75,8 @@ public enum Scenario {
     OUTAGE,
     /** Whole nodes that lose power again and again, while clients only ask for the time. */
     TIME,
+    /** Whole nodes that stop for seconds or hours, and start with wall clocks that are ahead, while keys expire. */
+    PROBATION,
     /** Whole nodes that are paused without their steady clocks' counting it. */
     PAUSES,
     /** Whole nodes that are all killed after splits and merges, and replay their ranges at different speeds. */
@@ -123,6 +126,7 @@ public enum Scenario {
             case COLLECTION -> new CollectionScenario(simulator).run();
             case OUTAGE -> new OutageScenario(simulator).run();
             case TIME -> new TimeScenario(simulator).run();
+            case PROBATION -> new ProbationScenario(simulator).run();
             case PAUSES -> new PauseScenario(simulator).run();
             case REPLAY -> new ReplayScenario(simulator).run();
             case REPAIR -> new RepairScenario(simulator, SlowClocks.NONE).run();

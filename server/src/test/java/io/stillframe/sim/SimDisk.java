@@ -117,6 +117,7 @@ public final class SimDisk implements NodeDisk {
         if (powerLost) {
             log.losePower(random);
             memo = NO_MEMO;
+            forgetClock();
         }
     }
 

@@ -16,6 +16,7 @@ public final class SimMachine {
     private final String name;
     private final double rateError;
     private long wallOffsetNanos;
+    private boolean hasTimeService = true;
     private long diskStuckUntilNanos;
     private @Nullable Long clockOriginNanos;
 
@@ -37,6 +38,16 @@ public final class SimMachine {
     /** Sets the wall clock this far from the truth. */
     public void setWallError(Duration error) {
         wallOffsetNanos = error.toNanos();
+    }
+
+    /** Whether it has a time service, which vouches for its wall clock whenever that is right. */
+    public void setTimeService(boolean running) {
+        hasTimeService = running;
+    }
+
+    boolean isSynchronised() {
+        return hasTimeService
+                && Math.abs(wallOffsetNanos) < Duration.ofSeconds(1).toNanos();
     }
 
     public void stepWall(Duration step) {

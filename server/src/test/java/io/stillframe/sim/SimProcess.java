@@ -79,6 +79,11 @@ public final class SimProcess implements Environment {
     }
 
     @Override
+    public boolean isWallClockSynchronised() {
+        return machine.isSynchronised();
+    }
+
+    @Override
     public long wallNanos() {
         return machine.wallNanos();
     }

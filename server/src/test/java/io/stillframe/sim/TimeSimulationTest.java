@@ -12,6 +12,12 @@ class TimeSimulationTest {
     }
 
     @Test
+    void noKeyExpiresOnTheWordOfAWallClockOrOutlivesAnOutage() {
+        assertThat(Scenario.PROBATION.eventsOfFirst(4))
+                .contains("starts with clocks that are ahead", "looks refused", "keys found expired");
+    }
+
+    @Test
     void noTimeThatIsShownIsStaleOrComesAgain() {
         assertThat(Scenario.TIME.eventsOfFirst(12))
                 .contains(

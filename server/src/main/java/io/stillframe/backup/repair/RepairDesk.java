@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class RepairDesk {
 
     static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final String OUTAGE =
+            "cluster time to take up the outage. If the nodes' wall clocks are right, `stillframe clock accept` ends this wait";
+
     static final String CLUSTER_TIME = "cluster time to be known, and to pass the start of this command";
 
     /** Even destroyed nodes get this long: their promises lapse, and the tries that have their votes end. */
@@ -152,9 +155,9 @@ public final class RepairDesk {
         if (needed && !diagnosis.replaying().isEmpty()) {
             return completedFuture(waiting(request, 0, "nodes " + diagnosis.replaying() + " to replay their logs"));
         }
-        boolean timeHasPassed = clock().mayStampWrites() && clock().hasPassed(request.stoppedBy());
+        boolean timeHasPassed = clock().mayStampWrites() && !clock().mayLag() && clock().hasPassed(request.stoppedBy());
         if (needed && !timeHasPassed) {
-            return completedFuture(waiting(request, 0, CLUSTER_TIME));
+            return completedFuture(waiting(request, 0, clock().mayLag() ? OUTAGE : CLUSTER_TIME));
         }
         if (diagnosis.hasLostMetadata()) {
             if (elections.awaitsAny(diagnosis)) {

@@ -32,7 +32,7 @@ record Witnesses(List<Integer> nodes, List<Clocks> clocks) {
     /** Refuses if cluster time is, or may start, well before a time that the witness has seen. */
     void requireAgreement(String witness, long seen) {
         OptionalLong clusterTime = clocks.stream()
-                .filter(Clocks::measured)
+                .filter(each -> each.measured() && !each.mayLag())
                 .mapToLong(Clocks::clusterTime)
                 .max();
         if (clusterTime.isPresent()) {
@@ -55,7 +55,7 @@ record Witnesses(List<Integer> nodes, List<Clocks> clocks) {
                     "cluster time",
                     seen - clusterTime,
                     witness,
-                    ". If they are the nodes', stop all remaining nodes afterwards, and start them again. If the lag is over clock.max-jump, reboot their machines in between");
+                    ". If they are the nodes', then run `stillframe clock accept`");
         }
     }
 

@@ -18,10 +18,12 @@ public final class ClockCalls {
      *
      * @param measured whether it knows cluster time
      * @param seen what it has yet to {@linkplain NoteUnsettled tell}
+     * @param mayLag whether cluster time may have yet to take up an outage
      */
     public record Clocks(
             boolean measured,
             long clusterTime,
             long wallNanos,
-            @Nullable UnsettledPeriod seen) {}
+            @Nullable UnsettledPeriod seen,
+            boolean mayLag) {}
 }

@@ -7,7 +7,6 @@ import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.Standing;
 import io.stillframe.range.clock.WallLead;
 import io.stillframe.range.peer.Partners;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,10 +30,9 @@ import java.util.stream.Stream;
  *
  * @param nodes all that may be running
  * @param dead those that were known to be dead when this node started
- * @param jumpNanosMax wall clocks that are further ahead of the ticks are not believed
  * @param answers by node; never empty
  */
-record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, NavigableMap<Integer, Surveyed> answers) {
+record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, NavigableMap<Integer, Surveyed> answers) {
     List<Integer> answering() {
         return List.copyOf(answers.keySet());
     }
@@ -66,7 +64,7 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
                 .forEach(run -> kept.remove(run.node()));
         // One that has just been replaced is not asked, and may still hold leases.
         Stream<Integer> all = Stream.concat(nodes.stream(), promised.stream().map(Partners.Run::node));
-        return new TimeSurvey(all.distinct().toList(), dead, jumpNanosMax, kept);
+        return new TimeSurvey(all.distinct().toList(), dead, credit, kept);
     }
 
     /** The process that answered for each node, if it said. */
@@ -152,8 +150,8 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
 
     /**
      * Whether the wall clocks set the time at once, as they do when the whole cluster starts. A silent node may have run
-     * throughout, so they do not overrule a clock that was kept through a restart until all have answered. Most of a timeline's clocks
-     * they overrule only by as much as a jump.
+     * throughout, so they do not overrule a clock that was kept through a restart until all have answered. Even then they
+     * overrule it only by as much as a jump.
      */
     boolean believesWallClocks() {
         return !isSure()
@@ -162,10 +160,9 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
     }
 
     private boolean ticksRefuteWallClocks() {
-        long kept = surveys().filter(TimelinePort.Survey::resumed).count()
-                + givenUpTimes().count();
-        return binding().stream().anyMatch(charter -> kept >= charter.majority())
-                && wallTimeOf(nodes) - timeByTicks() > jumpNanosMax;
+        boolean kept = surveys().anyMatch(TimelinePort.Survey::resumed)
+                || givenUpTimes().findAny().isPresent();
+        return kept && wallTimeOf(nodes) - timeByTicks() > credit.jumpNanosMax();
     }
 
     private long timeByTicks() {
@@ -183,7 +180,10 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
 
     /** Whether, once this survey is acted on, no late node's wall clock could put the time right. */
     boolean settlesTime() {
-        if (isSure() || silent().isEmpty()) {
+        if (holdsOutageBack()) {
+            return false;
+        }
+        if (isSure() || silent().isEmpty() || ticksRefuteWallClocks()) {
             return true;
         }
         long agreeing =
@@ -206,8 +206,11 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
                 .min();
     }
 
-    /** How far cluster time should move up, given how much of the wall clocks' lead has passed its probation. */
-    long jumpNanos(long dueNanos) {
+    /** How far cluster time should move up. */
+    long jumpNanos() {
+        if (holdsOutageBack()) {
+            return 0;
+        }
         long leadNanos = Math.max(0, wallTime() - highestTimestamp());
         if (believesWallClocks() && (isColdStart() || isAhead(wallTime()))) {
             return leadNanos;
@@ -216,12 +219,22 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, long jumpNanosMax, Na
             return timeByTicks() - highestTimestamp();
         }
         // The members alone may see a lead that a majority of all nodes does not. No jump would ever end that.
-        return isAhead(wallTime()) ? Math.min(leadNanos, dueNanos) : 0;
+        return isAhead(wallTime()) ? Math.min(leadNanos, credit.dueJumpNanos()) : 0;
     }
 
-    /** For how long a cluster that starts was off, by the wall clocks. It is 0 for a new cluster, and one that ran on. */
-    Duration outage() {
-        return binding().isEmpty() ? Duration.ZERO : Duration.ofNanos(jumpNanos(0));
+    /** Whether the wall clocks show a long outage for which there is no other witness yet. A new cluster has none. */
+    private boolean holdsOutageBack() {
+        return !binding().isEmpty()
+                && believesWallClocks()
+                && wallTime() - highestTimestamp() > credit.outageNanosMax()
+                && !isWallTimeConfirmed();
+    }
+
+    /** By the ticks of a machine that was not rebooted, or by most nodes' time services: one of those has then reached it. */
+    private boolean isWallTimeConfirmed() {
+        long wallTime = wallTime();
+        return surveys().filter(TimelinePort.Survey::synchronised).count() > answers.size() / 2
+                || surveys().anyMatch(survey -> survey.latestByTicks() + WallLead.TOLERANCE.toNanos() >= wallTime);
     }
 
     /** Whether most of these nodes' wall clocks show about this time. */

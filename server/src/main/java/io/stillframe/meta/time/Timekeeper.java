@@ -1,6 +1,7 @@
 package io.stillframe.meta.time;
 
 import io.stillframe.environment.Release;
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.Setting;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -66,8 +68,7 @@ public final class Timekeeper {
     /** Longer than an attempt takes from its trial to its binding. */
     private static final long RIVALRY_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** Clocks that show a longer outage are more likely to be wrong than right. */
-    private static final Duration LIKELY_OUTAGE_MAX = Duration.ofDays(90);
+    private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(15);
 
     private final Cluster cluster;
     private final RandomGenerator random;
@@ -102,7 +103,9 @@ public final class Timekeeper {
 
     private long unmeasuredNanos;
     private boolean wallClocksDiffered;
-    private OptionalLong unlikelySinceNanos = OptionalLong.empty();
+
+    /** An operator's word that the wall clocks are right, until an attempt has acted on it or it has timed out. */
+    private CompletableFuture<Void> accepting = CompletableFuture.completedFuture(null);
 
     /** The timelines that were last found to have all stopped, and when that was first seen. */
     private List<Charter> stopped = List.of();
@@ -143,6 +146,7 @@ public final class Timekeeper {
         answer(TimeCalls.EstablishTimeline.class, call -> ok(establish(call)));
         cluster.handle(TimeCalls.SaveTime.class, Role.NODE, call -> ok(saveTime(call.timestamp())));
         timelines.clock().saveTimeWith(new TimeSaves(cluster, timelines.clock()));
+        cluster.handle(Admin.AcceptClocks.class, Role.ADMIN, _ -> acceptClocks());
         cluster.handle(ClockCalls.ReadClocks.class, Role.NODE, _ -> readClocks());
     }
 
@@ -170,7 +174,10 @@ public final class Timekeeper {
         if (!standing.measured()) {
             unmeasuredNanos = cluster.loop().nanoTime();
         }
-        sure |= cluster.loop().nanoTime() - unmeasuredNanos > WallLead.PROBATION.toNanos();
+        if (cluster.loop().nanoTime() - unmeasuredNanos > WallLead.PROBATION.toNanos()
+                && standing.wallLeadNanos() <= WallLead.TOLERANCE.toNanos()) {
+            becomeSure();
+        }
         doubtIfWallClocksDiffer(standing);
         doubt.tick();
         company.tick();
@@ -179,11 +186,11 @@ public final class Timekeeper {
             declaredLost.clear();
         }
         boolean need = seesNeed(standing);
-        if (need && !hadNeed && isMyTurn()) {
+        if (need && !hadNeed && accepting.isDone() && isMyTurn()) {
             waitForTurn(0);
         }
         hadNeed = need;
-        if (need && !changing && isMyTurn()) {
+        if (!changing && need && isMyTurn()) {
             change(standing);
         }
     }
@@ -221,9 +228,16 @@ public final class Timekeeper {
         long leadNanos = timelines.standing().wallLeadNanos();
         long seconds = Math.round(Math.abs(leadNanos) / 1e9);
         String lead = "%d:%02d:%02d".formatted(seconds / 3600, seconds / 60 % 60, seconds % 60);
-        if (leadNanos > jumpNanosMax()) {
+        if (timelines.clock().mayLag() && timelines.standing().measured()) {
             warnings.add(
-                    "most wall clocks are %s ahead of cluster time. Set them or, if they are right, raise clock.max-jump above that until cluster time has jumped. Keys and history then expire by as much"
+                    leadNanos > WallLead.TOLERANCE.toNanos()
+                            ? "by the wall clocks the cluster was off for %s, which no time service has confirmed. If they are wrong, set them. If they are right, run `stillframe clock accept`, or wait until they have shown that for %d minutes. Until then keys that may have expired, and new lifetimes, are refused"
+                                    .formatted(lead, WallLead.PROBATION.toMinutes())
+                            : "the wall clocks disagree on how long the cluster was off. Set them, and start the nodes that are down. For up to %d minutes, keys that may have expired, and new lifetimes, are refused"
+                                    .formatted(WallLead.PROBATION.toMinutes()));
+        } else if (leadNanos > jumpNanosMax()) {
+            warnings.add(
+                    "most wall clocks are %s ahead of cluster time. Set them or, if they are right, run `stillframe clock accept`. Keys then expire earlier by as much"
                             .formatted(lead));
         } else if (leadNanos > WallLead.TOLERANCE.toNanos()) {
             warnings.add(
@@ -265,7 +279,7 @@ public final class Timekeeper {
     }
 
     private boolean seesNeed(Standing standing) {
-        if (!standing.isSettled()) {
+        if (!standing.isSettled() || !accepting.isDone()) {
             return true;
         }
         int wanted = standing.isMember() ? standing.binding().getFirst().majority() : Charter.MEMBERS_MAX;
@@ -280,8 +294,47 @@ public final class Timekeeper {
         return roster.settings().get(Setting.MAX_JUMP).toNanos();
     }
 
+    private Credit credit(Standing standing) {
+        long outageNanosMax = standing.dueJumpNanos() > 0
+                ? Long.MAX_VALUE
+                : Math.max(WallLead.SHORT_OUTAGE.toNanos(), jumpNanosMax());
+        return new Credit(dueJumpNanos(standing), jumpNanosMax(), outageNanosMax);
+    }
+
+    private CompletableFuture<Admin.ClocksAccepted> acceptClocks() {
+        if (!timelines.standing().measured()) {
+            return Futures.failed(
+                    ErrorCode.UNAVAILABLE, "this node does not know cluster time yet; see `stillframe status`");
+        }
+        long before = timelines.clock().now() - cluster.loop().nanoTime();
+        if (accepting.isDone()) {
+            CompletableFuture<Void> word = new CompletableFuture<>();
+            accepting = word;
+            nextTurnNanos = cluster.loop().nanoTime();
+            cluster.loop()
+                    .schedule(
+                            ACCEPT_TIMEOUT,
+                            () -> word.completeExceptionally(new Admin.AcceptClocks()
+                                    .inDoubt(Objects.requireNonNullElse(
+                                            obstacle, "other nodes are changing cluster time"))));
+        }
+        return accepting.thenApply(_ -> {
+            long now = timelines.clock().now();
+            return new Admin.ClocksAccepted(
+                    now, Math.max(0, Math.round((now - cluster.loop().nanoTime() - before) / 1e9)));
+        });
+    }
+
+    private void becomeSure() {
+        if (!sure) {
+            sure = true;
+            timelines.settle();
+        }
+    }
+
     private void change(Standing standing) {
         changing = true;
+        CompletableFuture<Void> word = accepting;
         new TimelineChange(
                         cluster,
                         roster,
@@ -289,14 +342,17 @@ public final class Timekeeper {
                         List.copyOf(declaredLost),
                         random,
                         this::hasOutlivedHoldover,
-                        this::believesOutage,
                         this::hasRival,
-                        dueJumpNanos(standing),
-                        jumpNanosMax())
+                        word.isDone() ? credit(standing) : Credit.UNLIMITED)
                 .run()
                 .whenComplete((settled, failure) -> {
                     changing = false;
-                    sure |= failure == null && settled;
+                    if (failure == null) {
+                        word.complete(null);
+                        if (settled) {
+                            becomeSure();
+                        }
+                    }
                     yieldTurn();
                     String reason = failure == null ? null : Futures.messageOf(failure);
                     if (reason != null && !reason.equals(obstacle)) {
@@ -320,16 +376,6 @@ public final class Timekeeper {
         int turn = Math.min(survey.answering().indexOf(cluster.nodeId()), Charter.MEMBERS_MAX);
         return nowNanos - stoppedSinceNanos
                 > Timelines.HOLDOVER.plus(HOLDOVER_STAGGER.multipliedBy(turn)).toNanos();
-    }
-
-    /** An unlikely one gets the probation of a jump, in which NTP or an operator can set the clocks. */
-    private boolean believesOutage(Duration outage) {
-        if (outage.compareTo(LIKELY_OUTAGE_MAX) <= 0) {
-            return true;
-        }
-        long nowNanos = cluster.loop().nanoTime();
-        unlikelySinceNanos = OptionalLong.of(unlikelySinceNanos.orElse(nowNanos));
-        return nowNanos - unlikelySinceNanos.getAsLong() > WallLead.PROBATION.toNanos();
     }
 
     private boolean hasRival(long timeline) {
@@ -385,8 +431,9 @@ public final class Timekeeper {
     /** A provisional time may lag by a whole outage. That is on some disk before any write is stamped by it. */
     private CompletableFuture<Void> establish(TimeCalls.EstablishTimeline call) {
         if (!call.provisional()) {
-            sure = true;
-            return timelines.establish(call.charter(), call.floor());
+            CompletableFuture<Void> established = timelines.establish(call.charter(), call.floor());
+            becomeSure();
+            return established;
         }
         doubt.raise(call.floor());
         write(saved);
@@ -396,7 +443,11 @@ public final class Timekeeper {
     private CompletableFuture<ClockCalls.Clocks> readClocks() {
         return Futures.on(cluster.loop(), timelines.survey(List.of()))
                 .thenApply(survey -> new ClockCalls.Clocks(
-                        survey.standing().measured(), survey.highest(), survey.wallNanos(), doubt.seen()));
+                        survey.standing().measured(),
+                        survey.highest(),
+                        survey.wallNanos(),
+                        doubt.seen(),
+                        timelines.clock().mayLag()));
     }
 
     private CompletableFuture<Boolean> measure(Charter charter) {

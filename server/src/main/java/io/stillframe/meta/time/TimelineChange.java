@@ -71,10 +71,8 @@ final class TimelineChange {
     private final Roster roster;
     private final RandomGenerator random;
     private final Predicate<TimeSurvey> outlivedHoldover;
-    private final Predicate<Duration> believesOutage;
     private final LongPredicate hasRival;
-    private final long dueJumpNanos;
-    private final long jumpNanosMax;
+    private final Credit credit;
     private final List<Integer> nodes;
     private final List<Integer> dead;
     private final List<Integer> lost;
@@ -86,9 +84,7 @@ final class TimelineChange {
      * @param dead see {@link TimeSurvey#dead}
      * @param lost the nodes that an operator says are gone for good
      * @param outlivedHoldover whether every timeline in a survey has long stopped; asked when there is no other proof
-     * @param believesOutage whether time may start from wall clocks that show so long an outage
      * @param hasRival whether this node has lately been asked to measure any timeline but the given one
-     * @param dueJumpNanos how far this node has for long seen the wall clocks ahead, or 0
      */
     TimelineChange(
             Cluster cluster,
@@ -97,18 +93,14 @@ final class TimelineChange {
             List<Integer> lost,
             RandomGenerator random,
             Predicate<TimeSurvey> outlivedHoldover,
-            Predicate<Duration> believesOutage,
             LongPredicate hasRival,
-            long dueJumpNanos,
-            long jumpNanosMax) {
+            Credit credit) {
         this.cluster = cluster;
         this.roster = roster;
         this.random = random;
         this.outlivedHoldover = outlivedHoldover;
-        this.believesOutage = believesOutage;
         this.hasRival = hasRival;
-        this.dueJumpNanos = dueJumpNanos;
-        this.jumpNanosMax = jumpNanosMax;
+        this.credit = credit;
         this.nodes = roster.nodes();
         this.dead = dead;
         this.lost = lost;
@@ -118,7 +110,7 @@ final class TimelineChange {
     /** Completes when a change is made, or is found to be needless, with whether that {@linkplain TimeSurvey#settlesTime settles the time}. */
     CompletableFuture<Boolean> run() {
         return survey(nodes, new SurveyTime(List.of(), false)).thenCompose(first -> {
-            if (!first.needsNewTimeline() && first.jumpNanos(dueJumpNanos) == 0) {
+            if (!first.needsNewTimeline() && first.jumpNanos() == 0) {
                 return CompletableFuture.completedFuture(first.settlesTime());
             }
             // A timeline that binds and is never established would only be a burden, so the proof is tried out first.
@@ -129,10 +121,6 @@ final class TimelineChange {
     }
 
     private CompletableFuture<Void> replace(TimeSurvey before) {
-        require(
-                believesOutage.test(before.outage()),
-                "by the wall clocks the cluster was off for " + before.outage().toDays()
-                        + " days, which is believed only after ten minutes. If they are wrong, set them now, or keys and history expire for good");
         List<Charter> old = before.binding();
         long count = old.isEmpty() ? 0 : old.getLast().id() >> RANDOM_ID_BITS;
         // Of two at once the higher id stays. If that were a provisional one, the other would make its time final.
@@ -186,7 +174,7 @@ final class TimelineChange {
      */
     private CompletableFuture<?> setMembersClocks(Charter charter, TimeSurvey before) {
         Charter draft = new Charter(charter.id() - 1, charter.members());
-        long jumpNanos = before.jumpNanos(dueJumpNanos);
+        long jumpNanos = before.jumpNanos();
         long startTime = before.highestTimestamp() + jumpNanos;
         boolean byWallClocks =
                 (before.isColdStart() || jumpNanos > 0) && before.wallClocksShow(charter.members(), startTime);
@@ -216,7 +204,7 @@ final class TimelineChange {
         long unloggedNanos = oldTimesEnd.isPresent()
                 ? Math.max(ClusterClock.UNLOGGED_MAX.toNanos(), oldTimesEnd.getAsLong() - before.highestTimestamp())
                 : UNSAVED_TIME.toNanos();
-        return Math.max(0, unloggedNanos - before.jumpNanos(dueJumpNanos));
+        return Math.max(0, unloggedNanos - before.jumpNanos());
     }
 
     /**
@@ -237,7 +225,7 @@ final class TimelineChange {
      * The questions also keep the other nodes from beginning a change of their own.
      */
     private CompletableFuture<TimeSurvey> outlastCompany(TimeSurvey bound, TimeSurvey before, long boundNanos) {
-        long waitNanos = COMPANY_ENDS.toNanos() + Math.max(0, UNSAVED_TIME.toNanos() - before.jumpNanos(dueJumpNanos));
+        long waitNanos = COMPANY_ENDS.toNanos() + Math.max(0, UNSAVED_TIME.toNanos() - before.jumpNanos());
         boolean isOver = cluster.loop().nanoTime() - boundNanos > waitNanos;
         return prove(bound, before, 1).thenCompose(after -> {
             if (isOver || !before.canOutlastTheSilent() || after.coversKeyspace()) {
@@ -290,7 +278,7 @@ final class TimelineChange {
     private CompletableFuture<TimeSurvey> survey(List<Integer> asked, Call<Surveyed> call) {
         return askAll(asked, call).thenApply(answers -> {
             require(answers.containsKey(cluster.nodeId()), "this node is too busy");
-            TimeSurvey survey = new TimeSurvey(nodes, dead, jumpNanosMax, answers);
+            TimeSurvey survey = new TimeSurvey(nodes, dead, credit, answers);
             require(survey.highestNodeId() <= highestNodeId, "this node does not know all nodes yet");
             return survey;
         });

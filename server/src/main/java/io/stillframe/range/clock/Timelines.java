@@ -37,6 +37,7 @@ public final class Timelines {
     private final NavigableMap<Long, Timeline> binding = new TreeMap<>();
     private final SequencedMap<Long, Timeline> offered = new LinkedHashMap<>();
     private final WallLead wallLead = new WallLead();
+    private final PossibleLag lag = new PossibleLag();
     private final Contacts contacts = new Contacts();
     private List<Long> bindingIds = List.of();
     private long established = Charter.NONE;
@@ -45,6 +46,9 @@ public final class Timelines {
     private @Nullable ClockMemo memo;
     private boolean resumed;
     private @Nullable MemberClock givenUp;
+
+    /** A memo that is too old to keep time by, but still shows how long this node was stopped. */
+    private ClockMemo.@Nullable Kept stale;
 
     public Timelines(int self, Environment environment, ClusterClock clock) {
         this.self = self;
@@ -58,9 +62,13 @@ public final class Timelines {
         ClockMemo.Kept kept = newMemo.read(environment.steadyNanos());
         Timeline timeline = kept == null ? null : binding.get(kept.timeline());
         if (kept != null && timeline != null && timeline.charter().members().contains(self)) {
-            timeline.setOwnClock(kept.clock());
-            establish(timeline.charter(), kept.floor());
-            resumed = true;
+            if (kept.isFresh(environment.steadyNanos())) {
+                timeline.setOwnClock(kept.clock());
+                establish(timeline.charter(), kept.floor());
+                resumed = true;
+            } else {
+                stale = kept;
+            }
         }
         memo = newMemo;
         remember();
@@ -83,6 +91,17 @@ public final class Timelines {
     /** What a {@linkplain #isResumed resumed} clock that was given up shows, or 0. It bounds no time, but can refute wall clocks. */
     public long givenUpTime() {
         return givenUp == null ? 0 : givenUp.read(environment.steadyNanos());
+    }
+
+    /** The latest time that the ticks since this node last ran allow, or 0. It can confirm wall clocks, but not refute them. */
+    public long latestByTicks() {
+        return stale == null ? 0 : stale.latestAt(environment.steadyNanos());
+    }
+
+    /** From now on wall clocks do not set cluster time, so it has no outage to take up. */
+    public void settle() {
+        lag.settle();
+        publish();
     }
 
     /** Every frame to a peer names these, so that no lease can rest on this node without its holder's knowing them. */
@@ -162,13 +181,14 @@ public final class Timelines {
         bind(charter);
         established = charter.id();
         givenUp = null;
+        resumed &= ownClock() != null;
         floor = Math.max(floor, newFloor);
         clock.stampAbove(floor);
         binding.headMap(established).clear();
         bindingIds = List.copyOf(binding.keySet());
         offered.keySet().removeIf(id -> id < established);
-        remember();
         publish();
+        remember();
     }
 
     /** Takes note of the newest timestamp in a range's log. Any range loop may call this. */
@@ -197,6 +217,7 @@ public final class Timelines {
     public void hear(int node, Readings answer, long askedNanos) {
         long nowNanos = environment.steadyNanos();
         contacts.note(node, askedNanos);
+        lag.hear(node, answer.wallNanos(), nowNanos);
         for (Readings.Reading reading : answer.timelines()) {
             if (reading.charter().id() == answer.established()) {
                 establish(reading.charter(), answer.floor());
@@ -270,7 +291,8 @@ public final class Timelines {
     }
 
     private void remember() {
-        MemberClock own = ownClock();
+        // After a restart, a clock that lags would pass for proof that there was no outage.
+        MemberClock own = clock.mayLag() && !resumed ? null : ownClock();
         if (memo != null) {
             memo.write(own == null ? null : new ClockMemo.Kept(established, floor, own));
         }
@@ -306,6 +328,8 @@ public final class Timelines {
         clock.setCutOff(!knowsTime
                 && !binding.values().stream()
                         .allMatch(timeline -> contacts.reachHalfOf(timeline.charter(), self, nowNanos)));
+        lag.hear(self, environment.wallNanos(), nowNanos);
+        clock.setLag(lag.review(union != null ? union.earliest() : clock.now(), nowNanos), union, nowNanos);
         clock.setBounds(union, binding.size() == 1 ? binding.firstKey() : Charter.NONE, nowNanos);
     }
 }

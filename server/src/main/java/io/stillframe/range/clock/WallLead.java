@@ -10,6 +10,9 @@ public final class WallLead {
     /** A larger difference is believed once it has stayed the same for this long. */
     public static final Duration PROBATION = Duration.ofMinutes(10);
 
+    /** After reboots, wall clocks that show no longer an outage are believed at once. */
+    public static final Duration SHORT_OUTAGE = Duration.ofMinutes(1);
+
     private long nanos;
     private long sinceNanos;
     private long notedNanos;

@@ -64,6 +64,11 @@ public final class LocalTimelines implements TimelinePort {
     }
 
     @Override
+    public CompletableFuture<Void> settle() {
+        return onLoop(timelines::settle);
+    }
+
+    @Override
     public CompletableFuture<Survey> survey(List<Integer> silent) {
         return CompletableFuture.supplyAsync(() -> surveyNow(silent), node.loop());
     }
@@ -203,6 +208,8 @@ public final class LocalTimelines implements TimelinePort {
                 covered,
                 timelines.isResumed(),
                 timelines.givenUpTime(),
+                timelines.latestByTicks(),
+                node.environment().isWallClockSynchronised(),
                 List.copyOf(fellows),
                 timeExchange.partners(),
                 silent.isEmpty() ? List.of() : sharedVoters());

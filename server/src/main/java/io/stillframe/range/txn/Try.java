@@ -222,6 +222,10 @@ final class Try implements Proposal.Stamper {
             onUnmet(unmet.timestamp());
             return;
         }
+        if (vote.equals(Response.Failure.OUTAGE_IN_DOUBT)) {
+            transaction.answer(vote);
+            return;
+        }
         switch (vote instanceof Response.Failure failure ? failure.code() : ErrorCode.UNAVAILABLE) {
             case KEYS_HELD -> transaction.onConflict(stride.afterConflict(partsHeld));
             case RESTORING, DISK_FULL, OVERLOADED, TOOLARGE, FUTURE -> transaction.answer(vote);

@@ -376,10 +376,8 @@ public final class RepairScenario {
         if (hasSlowClocks && refusal.contains("Set the clocks")) {
             simulator.count("refusals: wrong clocks");
             survivors().forEach(host -> host.machine.setWallError(Duration.ZERO));
-            if (refusal.contains("start them again")) {
-                survivors().forEach(Host::keepDown);
-                survivors().forEach(Host::letStart);
-                hasSlowClocks = false;
+            if (refusal.contains("clock accept")) {
+                terminal.sendTo(simulator.pick(survivors()).address, new Admin.AcceptClocks());
             }
             return last;
         }

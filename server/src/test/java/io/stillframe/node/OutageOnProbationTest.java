@@ -1,0 +1,207 @@
+package io.stillframe.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Wall clocks alone expire no key at a start, and nothing is served that depends on whether they are right. */
+class OutageOnProbationTest {
+    private static final Duration DAYS = Duration.ofDays(3);
+    private static final Key SESSION = Key.of("session");
+    private static final Key LASTING = Key.of("lasting");
+    private static final Key COUNT = Key.of("count");
+    private static final Key YONDER = Key.of("yonder");
+    private static final byte[] ONE = "1".getBytes(UTF_8);
+
+    private final TestCluster cluster = TestCluster.of(3);
+
+    @BeforeEach
+    void write() {
+        cluster.nodes.forEach(node -> node.machine.setTimeService(false));
+        cluster.call(new Admin.SplitRanges(List.of(Key.of("m"), YONDER)));
+        cluster.result(cluster.client().put(SESSION, ONE, Duration.ofHours(1)));
+        cluster.result(cluster.client().put(LASTING, ONE, Duration.ofDays(30)));
+    }
+
+    @Test
+    void onlyWhatDependsOnTheOutageIsRefused() {
+        rebootWith(DAYS);
+
+        assertRefused(cluster.client().get(SESSION));
+        assertRefused(cluster.client().scan(new Span(SESSION, YONDER), 10));
+        assertRefused(cluster.client().put(COUNT, ONE, Duration.ofDays(9)));
+        assertRefused(write(Step.expire(LASTING, new Lifetime(Lifetime.Kind.MILLIS, 1_000))));
+        assertRefused(write(Step.expire(SESSION, Lifetime.UNLIMITED)));
+        assertRefused(write(new Step.Set(SESSION, ONE, Step.When.IF_ABSENT, null, false)));
+        assertRefused(write(new Step.Inspect(LASTING)));
+        assertRefused(write(new Step.Increment(COUNT, 1), new Step.Increment(SESSION, 1)));
+        assertRefused(write(new Step.Increment(SESSION, 1), new Step.Increment(COUNT, 1)));
+        long now = cluster.result(cluster.client().now());
+        Write payment = new Write(List.of(), List.of(Step.put(COUNT, ONE)), false);
+        assertRefused(cluster.client()
+                .write(payment.withDeadline(now + Duration.ofMinutes(1).toNanos())));
+        assertRefused(
+                cluster.client().write(payment.withConditions(List.of(new Condition.UnchangedSince(SESSION, now)))));
+
+        cluster.result(write(new Step.Increment(COUNT, 1), new Step.Increment(LASTING, 1), Step.put(YONDER, ONE)));
+        assertThat(List.of(cluster.get("count"), cluster.get("lasting"))).containsExactly("1", "2");
+        cluster.put("session", "anew");
+        assertThat(cluster.get("session")).isEqualTo("anew");
+        assertThat(cluster.status().warnings())
+                .anyMatch(warning -> warning.contains("off for 72:00") && warning.contains("clock accept"));
+    }
+
+    @Test
+    void norDoesRedisTellHowLongAKeyHasLeft() {
+        rebootWith(DAYS);
+        StringBuilder replies = new StringBuilder();
+
+        cluster.connectByRedis(cluster.nodes.getFirst(), replies)
+                .accept("TTL lasting\r\nGET session\r\nGET session\r\nTTL count\r\n");
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(replies.toString()).matches("(-UNAVAILABLE [^\\r]*outage[^\\r]*\\r\\n){3}:-2\\r\\n");
+    }
+
+    @Test
+    void clocksThatAreSetInTimeChangeNothing() {
+        rebootWith(DAYS);
+        cluster.runFor(Duration.ofMinutes(9));
+
+        setWallErrors(Duration.ZERO);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.get("session")).isEqualTo("1");
+        assertShowsTheWallClocks();
+    }
+
+    @Test
+    void aLongOutageIsTakenUpAfterTenMinutes() {
+        rebootWith(DAYS);
+        cluster.runFor(Duration.ofSeconds(570));
+        assertRefused(cluster.client().get(SESSION));
+
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertSessionHasExpired();
+    }
+
+    @Test
+    void orOnAnOperatorsWord() {
+        rebootWith(DAYS);
+
+        assertThat(cluster.call(new Admin.AcceptClocks()).jumpedSeconds())
+                .isBetween(DAYS.toSeconds(), DAYS.toSeconds() + 30);
+
+        assertSessionHasExpired();
+        assertThat(cluster.call(new Admin.AcceptClocks()).jumpedSeconds()).isZero();
+    }
+
+    @Test
+    void orOnceMostNodesHaveATimeService() {
+        cluster.nodes.forEach(TestNode::cutPower);
+        cluster.runFor(Duration.ofHours(2));
+        cluster.nodes.getFirst().machine.setTimeService(true);
+        start();
+        assertRefused(cluster.client().get(SESSION));
+
+        cluster.nodes.getLast().machine.setTimeService(true);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertSessionHasExpired();
+    }
+
+    @Test
+    void aLongStopWithoutARebootNeedsNoProbation() {
+        cluster.nodes.forEach(TestNode::kill);
+        cluster.runFor(Duration.ofHours(2));
+
+        start();
+
+        assertSessionHasExpired();
+    }
+
+    @Test
+    void aRestartDuringTheProbationDoesNotDisproveTheOutage() {
+        rebootWith(DAYS);
+        cluster.nodes.forEach(TestNode::kill);
+
+        start();
+        assertRefused(cluster.client().get(SESSION));
+
+        cluster.runFor(Duration.ofMinutes(10));
+        assertSessionHasExpired();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void oneMachineThatKeptItsTicksKeepsALockFromEndingEarly(int rebooted) {
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.result(cluster.client().put(COUNT, ONE, Duration.ofSeconds(50)));
+        cluster.nodes.subList(0, rebooted).forEach(TestNode::cutPower);
+        cluster.nodes.subList(rebooted, 3).forEach(TestNode::kill);
+        setWallErrors(Duration.ofSeconds(55));
+
+        start();
+        cluster.runFor(Duration.ofSeconds(25));
+
+        assertThat(cluster.get("count")).isEqualTo("1");
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("clock accept"));
+    }
+
+    private void rebootWith(Duration wallError) {
+        cluster.nodes.forEach(TestNode::cutPower);
+        setWallErrors(wallError);
+        start();
+    }
+
+    private void start() {
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(15));
+        // A write into a connection from before would end as UNKNOWN.
+        cluster.status();
+        List.of(COUNT, Key.of("m"), YONDER)
+                .forEach(key -> cluster.result(cluster.client().get(key)));
+    }
+
+    private void setWallErrors(Duration error) {
+        cluster.nodes.forEach(node -> node.machine.setWallError(error));
+    }
+
+    private CompletableFuture<?> write(Step... steps) {
+        return cluster.client().write(new Write(List.of(), List.of(steps), false));
+    }
+
+    private void assertRefused(CompletableFuture<?> request) {
+        assertThatThrownBy(() -> cluster.result(request))
+                .hasMessageContaining(Response.Failure.OUTAGE_IN_DOUBT.message());
+    }
+
+    private void assertSessionHasExpired() {
+        assertThat(cluster.result(cluster.client().get(SESSION)).isLive()).isFalse();
+        assertShowsTheWallClocks();
+    }
+
+    private void assertShowsTheWallClocks() {
+        long stamp = cluster.result(cluster.client().put(COUNT, ONE, Duration.ofMinutes(1)));
+        assertThat(Duration.ofNanos(stamp - cluster.nodes.getFirst().machine.wallNanos())
+                        .abs())
+                .isLessThan(Duration.ofSeconds(1));
+    }
+}
