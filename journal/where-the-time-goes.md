@@ -31,19 +31,19 @@ Times count from the command. The long tail is the time from 90% of the nodes to
 | How that was counted | A node uploads 1.59 GB. With all sixty at once and no traffic, `curl` got 62 MB/s in the median. The CPU's roofline allows 3 s | 57 MB at that rate | A node receives 5.1 GB. The fastest `curl` got 283 MB/s. The disk allows 3.4 s, and the CPU 1 s |
 | Until data moved | 5 s | About 2 s | **15 s** |
 | Half of the nodes had finished | 90 s | 5 s | 49 s |
-| 90% had | 98 s | 7 s | 65 s |
-| The last had | 106 s | 7 s | 65 s, but for a voter of the metadata group |
-| Long tail | 8 s, and then 5 s to publish | Under 2 s | Under 2 s, and then 5 s to open. **The tail lies before the 90%:** the mean rate was under a tenth of its peak from 54 s on |
+| 90% had | 98 s | 7 s | 61 s |
+| The last had | 106 s | 7 s | 65 s |
+| Long tail | 8 s, and then 5 s to publish | Under 2 s | 4 s, and then 5 s to open. **Most of the tail lies before the 90%:** the mean rate was under a tenth of its peak from 54 s on |
 | Until 90%: computing, of six cores | 3.3. The node's process had 2.0, of which exports and uploads had 0.2 | 3.4 | 1.4. The process had 0.8 |
-| Sending | 26 MB/s, of which about 17 were the backup | 20 MB/s | 53 MB/s, and 78 received. Between 18 and 36 s, about 175 were written |
-| On disk | 27% of the time, against 24% with no backup | 26% | 8% |
+| Sending | 26 MB/s, of which about 17 were the backup | 20 MB/s | 56 MB/s, and 84 received. Between 18 and 36 s, about 175 were written |
+| On disk | 27% of the time, against 24% with no backup | 26% | 9% |
 | Waiting, by the nodes' own account of the whole job | **66% for the throttle, 23% with nothing left to read,** 7% for the store, 1% for a slot | 42% for the throttle, 29% with nothing left, 12% for the store, 8% for a slot | Restores keep no such account. The first 15 s are planning, splitting into 14,000 ranges and fencing, which we did not time apart |
 | Why the last were last | **More work at the least rate.** They read 3.5 to 3.8 GB at a steady 37 MB/s, on sound machines. Nodes without leases read at 70 to 80 MB/s, and ran out of work after about 60 s | No cause stands out | **Waiting for a few senders.** After 52 s about five nodes still sent, at 30 to 115 MB/s. Two of them were the machines that lost three cores |
 
 | Requests, ms | Write: typical | Write: slowest 1% | Read: typical | Read: slowest 1% |
 |---|--:|--:|--:|--:|
 | The limit: a program that only sends and syncs, in two windows just after the load | 17 | 574, 624 | 8 | 305, 319 |
-| No backup, from 15 to 30 s after traffic began | 48 to 67 | 510 to 1,942 | 38 to 54 | 449 to 1,884 |
+| No backup, in the first 15 s of timed traffic | 48 to 67 | 510 to 1,942 | 38 to 54 | 449 to 1,884 |
 | The full's first 35 s | 44 to 51 | 444 to **2,007** | 35 to 40 | 360 to 1,958 |
 | The rest of the full | 35 to 42 | 134 to 350 | 29 to 34 | 96 to 250 |
 | The incremental | 37 | 143 | 30 | 102 |
