@@ -1,5 +1,7 @@
 package io.stillframe.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Contents;
@@ -7,6 +9,9 @@ import io.stillframe.archive.Ownership;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.Proof;
 import io.stillframe.archive.Verification;
+import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.KeyCommand;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobCalls.CreateBackup;
 import io.stillframe.backup.api.JobInfo;
@@ -235,12 +240,32 @@ final class BackupCommands extends Helpful {
         @Mixin
         CollectionOptions collection;
 
-        @Option(
-                names = "--new-key-file",
-                required = true,
-                paramLabel = "FILE",
-                description = "The new key. Every node must have it at this path.")
-        Path newKeyFile;
+        @ArgGroup(multiplicity = "1")
+        @Nullable
+        NewKeyOptions next;
+
+        static final class NewKeyOptions {
+            @Option(
+                    names = "--new-key-file",
+                    paramLabel = "FILE",
+                    description = "The new key. Every node must have it at this path.")
+            @Nullable
+            Path file;
+
+            @Option(
+                    names = "--new-key-command",
+                    paramLabel = "CMD",
+                    description = "A shell command that prints the new key. Every node's own must find it.")
+            @Nullable
+            String command;
+
+            String place() {
+                return command == null
+                        ? requireNonNull(file).toAbsolutePath().toString()
+                        : KeySource.placeOfCommand(
+                                new KeyCommand(command).run(null).id());
+            }
+        }
 
         @Override
         void run() {
@@ -248,7 +273,7 @@ final class BackupCommands extends Helpful {
                 // Here too, since a metadata leader of 0.6.0 would give a plain collection a key.
                 throw new Failure(Ownership.NO_FIRST_KEY + ".");
             }
-            String path = newKeyFile.toAbsolutePath().toString();
+            String path = requireNonNull(next).place();
             cluster().call(new ScheduleCalls.ChangeKey(collection.uri(), collection.keyFile(), path));
             answer(Map.of("key_file", path), () -> "The collection's key is now the one in " + path + ".");
             noteOtherUsersOf(collection.keyFile());
@@ -285,7 +310,10 @@ final class BackupCommands extends Helpful {
             new SecureRandom().nextBytes(key);
             Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             Files.writeString(file, HexFormat.of().formatHex(key) + "\n", StandardOpenOption.SYNC);
-            answer(Map.of("key_file", file.toAbsolutePath().toString()), () -> "Wrote a new key to " + file + ".");
+            String id = EncryptionKey.read(file).id();
+            answer(
+                    Map.of("key_file", file.toAbsolutePath().toString(), "key_id", id),
+                    () -> "Wrote a new key to " + file + ". Its id is " + id + ".");
         }
     }
 

@@ -7,8 +7,12 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "cert", description = "Make TLS certificates.", subcommands = CertCommands.Create.class)
+@Command(
+        name = "cert",
+        description = "Make and revoke TLS certificates.",
+        subcommands = {CertCommands.Create.class, CertCommands.Revoke.class})
 final class CertCommands extends Helpful {
     @Command(
             name = "create",
@@ -55,6 +59,23 @@ final class CertCommands extends Helpful {
                     ? dir + " already has " + (user == null ? "every" : "that") + " certificate."
                     : "Made " + made.size() + " files in " + dir + ".";
             answer(Map.of("files", made), () -> what + "\n" + WHO_NEEDS_WHAT);
+        }
+    }
+
+    @Command(name = "revoke", description = "Add certificates to ca.crl, the list of those that nodes refuse.")
+    static final class Revoke extends Action {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where ca.key is.")
+        Path dir;
+
+        @Parameters(arity = "1..*", paramLabel = "FILE", description = "The certificates, such as certs/write.crt.")
+        List<Path> files;
+
+        @Override
+        void run() {
+            Path list = Certificates.revoke(dir, files).toAbsolutePath();
+            answer(
+                    Map.of("file", list.toString()),
+                    () -> "Wrote " + list + ". Copy it beside every node's ca.crt: until then that node accepts them.");
         }
     }
 }

@@ -52,9 +52,9 @@ final class InitCommand extends ClusterAction {
             formAndRestore(Destinations.normalize(collection));
             return;
         }
-        if (key.file != null || asOf != null || clusterId != null || follow || incomplete.accepted || detach) {
+        if (key.isGiven() || asOf != null || clusterId != null || follow || incomplete.accepted || detach) {
             throw badUsage(
-                    "--key-file, --as-of, --cluster, --follow, --accept-incomplete and --detach go with --restore URI.");
+                    "--key-file, --key-command, --as-of, --cluster, --follow, --accept-incomplete and --detach go with --restore URI.");
         }
         Admin.Formed formed = cluster().callAnyNode(new Admin.Init(statedNodes()));
         answer(

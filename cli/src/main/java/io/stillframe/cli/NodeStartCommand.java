@@ -1,5 +1,7 @@
 package io.stillframe.cli;
 
+import io.stillframe.archive.format.KeyCommand;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.node.NodeOptions;
 import io.stillframe.node.NodeProcess;
 import java.nio.file.Path;
@@ -86,6 +88,14 @@ final class NodeStartCommand extends Action {
     @Nullable
     Path auditLog;
 
+    @Option(
+            names = "--key-command",
+            paramLabel = "CMD",
+            description =
+                    "A shell command that prints the backup key whose id is in STILLFRAME_KEY_ID, for jobs that were given --key-command.")
+    @Nullable
+    String keyCommand;
+
     private record Listening(long pid, String addr, String dir) {}
 
     @Override
@@ -106,7 +116,8 @@ final class NodeStartCommand extends Action {
                 insecure,
                 certs,
                 memoryBytes,
-                auditLog == null ? absoluteDir.resolve("audit.log") : auditLog));
+                auditLog == null ? absoluteDir.resolve("audit.log") : auditLog,
+                new KeySource(keyCommand == null ? null : new KeyCommand(keyCommand))));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop-node"));
         answer(
                 new Listening(ProcessHandle.current().pid(), listen, absoluteDir.toString()),

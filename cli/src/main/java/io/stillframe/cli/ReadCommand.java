@@ -53,9 +53,9 @@ abstract class ReadCommand extends ClusterAction {
                                 .toRead(timestamp, clusterId, span(), incomplete.accepted)
                                 .chain());
             }
-        } else if (keyFile.file != null || clusterId != null || incomplete.accepted) {
+        } else if (keyFile.isGiven() || clusterId != null || incomplete.accepted) {
             throw badUsage(
-                    "--key-file, --cluster and --accept-incomplete are about a collection, so they need --from.");
+                    "--key-file, --key-command, --cluster and --accept-incomplete are about a collection, so they need --from.");
         } else {
             read(cluster().client(), asOf == null ? Request.LATEST : timestampOf(asOf));
         }

@@ -75,8 +75,8 @@ final class RepairCommand extends ClusterAction {
         if (from != null && withoutBackup) {
             throw badUsage("give either --from or --without-backup.");
         }
-        if (from == null && keyFile.file != null) {
-            throw badUsage("--key-file goes with --from. A schedule has its own.");
+        if (from == null && keyFile.isGiven()) {
+            throw badUsage("--key-file and --key-command go with --from. A schedule has its own.");
         }
         RepairRanges request = new RepairRanges(
                         lost.stream().distinct().sorted().toList(),

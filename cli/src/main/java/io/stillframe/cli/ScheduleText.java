@@ -1,5 +1,6 @@
 package io.stillframe.cli;
 
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls.Merging;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
@@ -50,6 +51,9 @@ final class ScheduleText {
     }
 
     private static String key(@Nullable String file, @Nullable String id) {
+        if (file != null && KeySource.isOfCommand(file)) {
+            return id == null ? file : id + ", from each node's --key-command";
+        }
         return file == null ? "none" : id == null ? file : id + ", in " + file;
     }
 

@@ -1,14 +1,12 @@
 package io.stillframe.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.KeyChange;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.backup.tasks.Answer;
 import io.stillframe.backup.tasks.BackupWorker;
 import io.stillframe.backup.tasks.Task;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -45,10 +43,12 @@ final class WorkerCommand extends BackupCommands.OnCollection {
                 () -> "Worker " + name + " serves " + collection.uri() + " until it is stopped.");
         Runtime.getRuntime().addShutdownHook(new Thread(this::stop));
         Executor executor = threads.start();
-        Path keyFile = collection.file;
+        KeySource keys = collection.source();
+        String place = null;
         try {
             do {
-                try (Archive archive = Archive.open(collection.uri(), keyFile)) {
+                try (Archive archive =
+                        place == null ? collection.open() : KeyFileOption.open(collection.uri(), keys.read(place))) {
                     serve(
                             archive,
                             new BackupWorker(
@@ -59,7 +59,7 @@ final class WorkerCommand extends BackupCommands.OnCollection {
                                     threads.readAheadBytes(),
                                     random,
                                     this::onAnswer));
-                    keyFile = nextKeyFile(archive);
+                    place = placeOfNextKey(archive, keys);
                 } catch (ArchiveException failure) {
                     noteTrouble(failure.getMessage());
                 }
@@ -87,17 +87,17 @@ final class WorkerCommand extends BackupCommands.OnCollection {
         worker.leave();
     }
 
-    /** Where the nodes have the new key, if this machine has it there too. Otherwise the given file may come to hold it. */
-    private @Nullable Path nextKeyFile(Archive archive) {
-        KeyChange change = archive.ownership().keyChange().orElse(null);
+    /** Null unless this machine has the collection's new key. The given file may then come to hold it. */
+    private @Nullable String placeOfNextKey(Archive archive, KeySource keys) {
+        KeyChange change = archive.ownership().keyChange(keys::read).orElse(null);
         if (change != null && change.atHand()) {
-            return Path.of(requireNonNull(change.keyFile()));
+            return change.keyFile();
         }
         if (change != null) {
             noteTrouble("the collection's key has been changed to " + change.keyId()
                     + ". Start the worker again with that key");
         }
-        return collection.file;
+        return null;
     }
 
     private void onAnswer(Task task, Answer answer) {

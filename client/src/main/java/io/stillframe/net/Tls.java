@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual TLS from a directory that holds {@code ca.crt}, and {@code ROLE.crt} with {@code ROLE.key}. Only that CA is
- * trusted, and a certificate's subject names its {@link Bearer}. Host names are not checked: a node is whoever holds a node's
+ * trusted, but for what its {@code ca.crl} revokes, and a certificate's subject names its {@link Bearer}. Host names are not checked: a node is whoever holds a node's
  * certificate, at any address.
  */
 public final class Tls {
@@ -69,7 +70,7 @@ public final class Tls {
         /** Made on first use, since that takes Netty half a second, and most processes only dial. */
         private @Nullable SslContext server;
 
-        Contexts(TlsFiles files, Bearer self) throws SSLException {
+        Contexts(TlsFiles files, Bearer self) throws SSLException, GeneralSecurityException {
             this.files = files;
             client = files.forClient().build();
             if (self == Role.NODE) {
@@ -81,7 +82,7 @@ public final class Tls {
             try {
                 server = server == null ? files.forServer().build() : server;
                 return server;
-            } catch (SSLException e) {
+            } catch (SSLException | GeneralSecurityException e) {
                 throw new StillframeException(ErrorCode.ERR, "cannot serve with these certificates: " + e.getMessage());
             }
         }
@@ -146,7 +147,7 @@ public final class Tls {
 
     /**
      * Reads the files again, and returns whether they have changed. New connections then use them. Open ones go on,
-     * unless the authority of their other end has been taken out.
+     * unless their other end's certificate has been revoked, or its authority taken out.
      * If the files do not belong together or are not valid now, it throws and keeps the old ones.
      */
     public synchronized boolean reload() {
@@ -178,6 +179,17 @@ public final class Tls {
             expiries.merge(client.bearer(), client.expiry(), BinaryOperator.minBy(Comparator.naturalOrder()));
         }
         return expiries;
+    }
+
+    /** Whether this end's own list revokes its certificate, so that all who have that list refuse it. */
+    public boolean isRevoked() {
+        TlsFiles files = contexts.files;
+        return files.revoked().includeAny(files.chain());
+    }
+
+    /** When the list of revoked certificates should be replaced, if it says so. */
+    public Optional<Instant> revocationsDue() {
+        return contexts.files.revoked().nextUpdate();
     }
 
     /** The name of a certificate's files, without their endings. */
@@ -324,7 +336,8 @@ public final class Tls {
 
     private void closeIfDistrusted(Channel channel, Trust trust) {
         TlsFiles files = contexts.files;
-        if (!files.authorities().containsAll(trust.authorities()) && !files.trusts(trust.shown())) {
+        if (files.revoked().includeAny(trust.shown())
+                || (!files.authorities().containsAll(trust.authorities()) && !files.trusts(trust.shown()))) {
             if (channel.parent() != null) {
                 noteRefusal(channel.remoteAddress(), "the certificate of an open connection is no longer trusted");
             }

@@ -28,9 +28,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.CertPathTrustManagerParameters;
+import javax.net.ssl.TrustManagerFactory;
 
 /** What a certificates directory held for one role at one moment. */
-record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key) {
+record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key, Revocations revoked) {
     private static final String[] PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
 
     /** The store never leaves memory, and the default type spends 10,000 rounds of hashing on each use of the key. */
@@ -39,14 +41,18 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
     static TlsFiles read(Path directory, String name) throws IOException, GeneralSecurityException {
         List<X509Certificate> authorities = Pem.certificates(readable(Tls.certificateFile(directory, Tls.CA_NAME)));
         List<X509Certificate> chain = Pem.certificates(readable(Tls.certificateFile(directory, name)));
-        return new TlsFiles(authorities, chain, Pem.keyOf(chain.getFirst(), readable(Tls.keyFile(directory, name))));
+        Revocations revoked = Revocations.read(directory);
+        revoked.requireSignedBy(
+                Stream.concat(authorities.stream(), chain.stream().skip(1)).toList());
+        return new TlsFiles(
+                authorities, chain, Pem.keyOf(chain.getFirst(), readable(Tls.keyFile(directory, name))), revoked);
     }
 
-    SslContextBuilder forClient() {
+    SslContextBuilder forClient() throws GeneralSecurityException {
         return configure(SslContextBuilder.forClient().keyManager(key, chain)).endpointIdentificationAlgorithm(null);
     }
 
-    SslContextBuilder forServer() {
+    SslContextBuilder forServer() throws GeneralSecurityException {
         return configure(SslContextBuilder.forServer(key, chain));
     }
 
@@ -130,11 +136,16 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
         }
     }
 
-    private SslContextBuilder configure(SslContextBuilder builder) {
+    private SslContextBuilder configure(SslContextBuilder builder) throws GeneralSecurityException {
+        PKIXBuilderParameters trusted = new PKIXBuilderParameters(anchors(), null);
+        trusted.setRevocationEnabled(false);
+        trusted.addCertPathChecker(revoked.checker());
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(new CertPathTrustManagerParameters(trusted));
         return builder.sslProvider(SslProvider.JDK)
                 .protocols(PROTOCOLS)
                 .keyStoreType(KEY_STORE_TYPE)
-                .trustManager(authorities);
+                .trustManager(trust);
     }
 
     private static Path readable(Path file) {

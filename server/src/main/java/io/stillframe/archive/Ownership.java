@@ -8,6 +8,7 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.log.Entry;
 import java.nio.file.Files;
@@ -19,8 +20,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,24 +140,31 @@ public final class Ownership {
         return identity != null && Objects.equals(identity.keyId(), keys.givenId());
     }
 
-    /** Empty if the given key is the present one, or never was the collection's. */
-    public Optional<KeyChange> keyChange() {
+    /**
+     * Empty if the given key is the present one, or never was the collection's.
+     *
+     * @param keyAt reads the key at a {@linkplain KeySource place}
+     */
+    public Optional<KeyChange> keyChange(Function<String, EncryptionKey> keyAt) {
         Identity identity = inventory.log().identity();
         if (identity == null
                 || identity.keyId() == null
                 || (keys.given() != null && !identity.hadKey(keys.givenId()))) {
             return Optional.empty();
         }
-        return Optional.of(new KeyChange(identity.keyId(), identity.keyFile(), hasKeyOf(identity)));
+        Optional<String> atHand = Stream.of(identity.keyFile(), KeySource.placeOfCommand(identity.keyId()))
+                .filter(place -> place != null && hasKeyOf(identity, place, keyAt))
+                .findFirst();
+        return Optional.of(new KeyChange(identity.keyId(), atHand.orElse(identity.keyFile()), atHand.isPresent()));
     }
 
-    /** Anyone who can write to the collection can name a path, so the key there must also hold the given one. */
-    private boolean hasKeyOf(Identity identity) {
+    /** Anyone who can write to the collection can name a place, so the key there must also hold the given one. */
+    private boolean hasKeyOf(Identity identity, String place, Function<String, EncryptionKey> keyAt) {
         try {
-            if (identity.keyFile() == null || !Files.isRegularFile(Path.of(identity.keyFile()))) {
+            if (!KeySource.isOfCommand(place) && !Files.isRegularFile(Path.of(place))) {
                 return false;
             }
-            EncryptionKey found = EncryptionKey.read(Path.of(identity.keyFile()));
+            EncryptionKey found = keyAt.apply(place);
             return found.id().equals(identity.keyId())
                     && (keys.given() == null
                             || identity.openEarlierKeys(found).stream()

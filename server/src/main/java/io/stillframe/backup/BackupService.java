@@ -1,6 +1,9 @@
 package io.stillframe.backup;
 
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.ExportLimits;
 import io.stillframe.backup.api.ImportCalls;
@@ -29,6 +32,7 @@ import io.stillframe.backup.work.Work;
 import io.stillframe.backup.work.WorkHost;
 import io.stillframe.backup.work.Worker;
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.environment.Release;
 import io.stillframe.governor.Governor;
@@ -73,16 +77,26 @@ public final class BackupService implements AutoCloseable {
             Ranges ranges,
             Function<Request, CompletableFuture<Response>> sender,
             Function<String, Destination> destinations,
+            KeySource keySource,
             BooleanSupplier diskIsFull) {
         Loop loop = cluster.loop();
+        Function<String, EncryptionKey> keys = place -> {
+            if (KeySource.isOfCommand(place) && !cluster.has(Feature.KEY_COMMANDS)) {
+                throw ArchiveException.refused(
+                        String.valueOf(Feature.KEY_COMMANDS.refusal().getMessage()));
+            }
+            return keySource.read(place);
+        };
         Archives transfers = new Archives(
                 new CollectionThreads(
                         loop, () -> environment.newBackgroundWorkers("backup-transfer", TRANSFER_THREADS)),
                 destinations,
+                keys,
                 () -> cluster.hasReached(Release.V0_7_0));
         Archives coordinating = new Archives(
                 new CollectionThreads(loop, () -> environment.newWorkers("backup-coordinator", COORDINATOR_THREADS)),
                 destinations,
+                keys,
                 () -> cluster.hasReached(Release.V0_7_0));
         admission = new Admission(
                 loop,
@@ -125,6 +139,7 @@ public final class BackupService implements AutoCloseable {
                 new Archives(
                         new CollectionThreads(loop, () -> environment.newWorkers("backup-look", 1)),
                         destinations,
+                        keys,
                         () -> cluster.hasReached(Release.V0_7_0)));
         cluster.whenLeading(leader -> {
             Term term = new Term(
@@ -146,6 +161,7 @@ public final class BackupService implements AutoCloseable {
             Ranges ranges,
             Function<Request, CompletableFuture<Response>> sender,
             Function<String, Destination> destinations,
+            KeySource keySource,
             BooleanSupplier diskIsFull) {
         BackupService service = new BackupService(
                 environment,
@@ -154,6 +170,7 @@ public final class BackupService implements AutoCloseable {
                 ranges,
                 request -> Futures.on(cluster.loop(), sender.apply(request)),
                 destinations,
+                keySource,
                 diskIsFull);
         cluster.watchSettings(service::configure);
         cluster.reportExports(() -> new NodeStatus.Exports(

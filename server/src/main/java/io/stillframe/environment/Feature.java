@@ -14,6 +14,8 @@ public enum Feature {
 
     TRANSACTION_NOTES(Release.V0_8_0, "refusing a Redis transaction that a broken connection has cut"),
 
+    KEY_COMMANDS(Release.V0_8_0, "taking a job's key from --key-command"),
+
     SCHEDULE_POLICY(Release.V0_8_0, "keeping daily, weekly, monthly or yearly fulls");
 
     private final int release;

@@ -82,7 +82,8 @@ final class Incarnation {
                             Destinations::open,
                             listener,
                             options.singleNode(),
-                            Release.CURRENT),
+                            Release.CURRENT,
+                            options.keys()),
                     guard,
                     new Node.Watcher(
                             onJoined.andThen(console::attach), console::recordWrite, console.requestWatcher()));

@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Release;
 import java.util.List;
@@ -26,7 +27,35 @@ public record NodeConfig(
         Function<String, Destination> destinations,
         Listener listener,
         boolean singleNode,
-        int release) {
+        int release,
+        KeySource keys) {
+
+    public NodeConfig(
+            Environment environment,
+            NodeDisk disk,
+            String listen,
+            String address,
+            List<String> join,
+            String zone,
+            List<Integer> lostNodes,
+            Function<String, Destination> destinations,
+            Listener listener,
+            boolean singleNode,
+            int release) {
+        this(
+                environment,
+                disk,
+                listen,
+                address,
+                join,
+                zone,
+                lostNodes,
+                destinations,
+                listener,
+                singleNode,
+                release,
+                KeySource.FILES);
+    }
 
     public NodeConfig(
             Environment environment,

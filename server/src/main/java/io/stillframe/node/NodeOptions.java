@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.archive.format.KeySource;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ public record NodeOptions(
         boolean insecure,
         @Nullable Path certsDir,
         long memoryBytes,
-        Path auditLog) {
+        Path auditLog,
+        KeySource keys) {
     public static final int RESP_PORT_OFFSET = 1;
     public static final int HTTP_PORT_OFFSET = 2;
 }

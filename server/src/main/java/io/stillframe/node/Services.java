@@ -113,6 +113,7 @@ final class Services implements AgentConfig.Host {
                 ranges,
                 client::send,
                 config.destinations(),
+                config.keys(),
                 () -> diskUse().full());
         backups.serveFeeds(environment, jobs, ranges, new ChangeFeed.Clock(replicas.store()::gcThreshold, client::now));
         audit = new ReplicaAudit(

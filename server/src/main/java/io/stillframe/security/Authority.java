@@ -10,6 +10,9 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,14 +21,19 @@ import java.util.List;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CRLHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -40,6 +48,7 @@ record Authority(Credential root) {
     /** So that a new certificate works at once on a machine whose clock is behind. */
     private static final Duration BACKDATING = Duration.ofDays(1);
 
+    private static final String SIGNATURE = "SHA256withECDSA";
     private static final int SERIAL_BITS = 128;
     private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -48,7 +57,7 @@ record Authority(Credential root) {
         KeyPair keys = newKeys();
         X509v3CertificateBuilder builder = start(Tls.subjectOf(Tls.CA_NAME), keys, ROOT_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         return new Credential(sign(builder, keys.getPrivate()), keys.getPrivate());
     }
 
@@ -72,6 +81,23 @@ record Authority(Credential root) {
             builder.addExtension(Extension.subjectAlternativeName, false, namesOf(hosts));
         }
         return new Credential(sign(builder, root.key()), keys.getPrivate());
+    }
+
+    X509Certificate certificate() throws CertificateException {
+        return new JcaX509CertificateConverter().getCertificate(root.certificate());
+    }
+
+    /** A list of all that the earlier ones revoked, and these. It is due again only when the authority expires. */
+    X509CRLHolder revoke(List<X509CRL> earlier, List<X509Certificate> certificates)
+            throws GeneralSecurityException, OperatorCreationException {
+        Date now = Date.from(Instant.now());
+        X509v2CRLBuilder builder = new X509v2CRLBuilder(root.certificate().getSubject(), now)
+                .setNextUpdate(root.certificate().getNotAfter());
+        for (X509CRL list : earlier) {
+            builder.addCRL(new JcaX509CRLHolder(list));
+        }
+        certificates.forEach(revoked -> builder.addCRLEntry(revoked.getSerialNumber(), now, CRLReason.unspecified));
+        return builder.build(new JcaContentSignerBuilder(SIGNATURE).build(root.key()));
     }
 
     private static X509v3CertificateBuilder start(X500Principal subject, KeyPair keys, Duration life)
@@ -100,7 +126,7 @@ record Authority(Credential root) {
 
     private static X509CertificateHolder sign(X509v3CertificateBuilder builder, PrivateKey signer)
             throws OperatorCreationException {
-        return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signer));
+        return builder.build(new JcaContentSignerBuilder(SIGNATURE).build(signer));
     }
 
     private static KeyPair newKeys() throws GeneralSecurityException {

@@ -33,8 +33,15 @@ public final class CertificateWatch {
         reload();
         List<String> found = new ArrayList<>();
         if (reloadFailure != null) {
-            found.add("keeps its old certificate: " + reloadFailure);
+            found.add("keeps its old certificates and revocations: " + reloadFailure);
         }
+        if (tls.isRevoked()) {
+            found.add("has a certificate that has been revoked; give it a new node.crt and node.key");
+        }
+        tls.revocationsDue()
+                .filter(clock.instant()::isAfter)
+                .ifPresent(due -> found.add("may not know of revocations, since its ca.crl was to be replaced at " + due
+                        + "; copy the authority's newest"));
         tls.expiries().forEach((bearer, expiry) -> {
             if (clock.instant().plus(NOTICE).isAfter(expiry)) {
                 found.add(describe(Tls.nameOf(bearer), expiry));

@@ -64,10 +64,12 @@ record Credential(X509CertificateHolder certificate, PrivateKey key) {
                 ErrorCode.ERR, file + " is missing or damaged; new certificates need the CA that signed the others");
     }
 
-    private static Path writePem(Path file, String permissions, Object content) throws IOException {
+    static Path writePem(Path file, String permissions, Object... contents) throws IOException {
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
         try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
-            writer.writeObject(content);
+            for (Object content : contents) {
+                writer.writeObject(content);
+            }
         }
         return file;
     }

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.format.KeySource;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,8 @@ class EndpointsTest {
                 insecure,
                 null,
                 0,
-                Path.of("unused")));
+                Path.of("unused"),
+                KeySource.FILES));
     }
 
     @Test

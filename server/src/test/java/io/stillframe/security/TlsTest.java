@@ -151,6 +151,78 @@ class TlsTest {
         }
     }
 
+    @Test
+    void aRevokedCertificateLosesItsConnectionsAndOpensNoMore() throws IOException {
+        Tls node = Tls.load(certs, Role.NODE);
+        Tls revoked = Tls.load(certs, Role.ADMIN);
+        List<String> refusals = new CopyOnWriteArrayList<>();
+        node.onRefusal((_, reason) -> refusals.add(reason));
+        String address = serve(node);
+        AdminEcho echo = new AdminEcho(new byte[1]);
+
+        try (StillframeClient client = StillframeClient.connect(ClientOptions.of(address), revoked)) {
+            client.call(echo, Duration.ofSeconds(30));
+            Certificates.revoke(certs, List.of(certs.resolve("admin.crt")));
+            Certificates.revoke(certs, List.of(certs.resolve("read.crt")));
+            assertThat(node.reload()).isTrue();
+
+            assertThatThrownBy(() -> client.call(echo, Duration.ofSeconds(30))).isInstanceOf(StillframeException.class);
+        }
+        assertThatThrownBy(() -> echo(address, revoked)).hasMessageContaining("TLS");
+        assertThat(refusals).anyMatch(reason -> reason.contains("CN=admin") && reason.contains("revoked"));
+
+        Files.delete(certs.resolve("admin.crt"));
+        Files.delete(certs.resolve("admin.key"));
+        Certificates.create(certs, List.of());
+        assertThat(echo(address, Tls.load(certs, Role.ADMIN))).isNotEmpty();
+    }
+
+    @Test
+    void aListThatIsCutOrForeignTakesNoRevocationBack() throws IOException {
+        Tls revoked = Tls.load(certs, Role.ADMIN);
+        Path list = Certificates.revoke(certs, List.of(certs.resolve("admin.crt")));
+        Tls node = Tls.load(certs, Role.NODE);
+        String address = serve(node);
+        CertificateWatch watch = new CertificateWatch(node, InstantSource.system());
+        Certificates.create(otherCerts, List.of());
+        String foreign = Files.readString(Certificates.revoke(otherCerts, List.of(otherCerts.resolve("read.crt"))));
+
+        for (String bad : List.of("", Files.readString(list).substring(0, 100), foreign)) {
+            Files.writeString(list, bad);
+            watch.check();
+
+            assertThat(watch.warnings()).singleElement().asString().contains("ca.crl");
+            assertThatThrownBy(() -> echo(address, revoked)).hasMessageContaining("TLS");
+            assertThatThrownBy(() -> Tls.load(certs, Role.NODE)).hasMessageContaining("ca.crl");
+        }
+    }
+
+    @Test
+    void aClientRefusesARevokedNodeWhichWarnsOfThatAndOfAnOverdueList() throws IOException {
+        Certificates.revoke(certs, List.of(certs.resolve("node.crt")));
+        Tls node = Tls.load(certs, Role.NODE);
+        String address = serve(node);
+        CertificateWatch watch = new CertificateWatch(node, () -> Instant.now().plus(Duration.ofDays(4000)));
+
+        watch.check();
+
+        assertThatThrownBy(() -> echo(address, Tls.load(certs, Role.ADMIN))).hasMessageContaining("TLS");
+        assertThat(watch.warnings())
+                .anyMatch(warning -> warning.contains("has been revoked"))
+                .anyMatch(warning -> warning.contains("ca.crl was to be replaced"));
+    }
+
+    @Test
+    void onlyTheAuthorityThatIssuedACertificateRevokesIt() {
+        Certificates.create(otherCerts, List.of());
+
+        assertThatThrownBy(() -> Certificates.revoke(certs, List.of(otherCerts.resolve("read.crt"))))
+                .hasMessageContaining("another authority");
+        assertThatThrownBy(() -> Certificates.revoke(certs, List.of(certs.resolve("ca.crt"))))
+                .hasMessageContaining("take it out of ca.crt");
+        assertThat(certs.resolve("ca.crl")).doesNotExist();
+    }
+
     private static void copyCertificates(Path from, Path to) throws IOException {
         for (String file : List.of("ca.crt", "node.crt", "node.key", "admin.crt", "admin.key")) {
             Files.copy(from.resolve(file), to.resolve(file), StandardCopyOption.REPLACE_EXISTING);

@@ -16,7 +16,7 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** The secret from which each section's key is derived. It never appears in a message. */
 public final class EncryptionKey {
-    private static final int KEY_FILE_BYTES_MAX = 4096;
+    static final int KEY_FILE_BYTES_MAX = 4096;
     private static final String HMAC = "HmacSHA256";
 
     private final SecretKeySpec secret;
@@ -28,7 +28,7 @@ public final class EncryptionKey {
     /** Reads 64 hexadecimal digits. White space around them, such as a line ending, is ignored. */
     public static EncryptionKey read(Path file) {
         try (InputStream in = Files.newInputStream(file)) {
-            return parse(new String(in.readNBytes(KEY_FILE_BYTES_MAX), ISO_8859_1), file.toString());
+            return parse(new String(in.readNBytes(KEY_FILE_BYTES_MAX), ISO_8859_1), "the key file " + file);
         } catch (IOException e) {
             throw new ArchiveException("cannot read the key file " + file + ": " + e, false, e);
         }
@@ -39,7 +39,7 @@ public final class EncryptionKey {
         String digits = text.strip();
         if (!digits.matches("[0-9a-fA-F]{64}")) {
             throw ArchiveException.refused(
-                    "the key file " + source + " must hold 64 hexadecimal digits and nothing"
+                    source + " must hold 64 hexadecimal digits and nothing"
                             + " else, as plain ASCII with no byte order mark. Copy it again from the original, or for new backups make one with: stillframe backup new-key FILE");
         }
         return new EncryptionKey(HexFormat.of().parseHex(digits));

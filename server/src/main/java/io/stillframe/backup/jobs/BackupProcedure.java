@@ -170,12 +170,12 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     }
 
     /** The schedule is about to take the new key, and its job takes it from there. */
-    private static ArchiveException waitIfKeyChanged(Archive archive, Location location, ArchiveException failure) {
+    private ArchiveException waitIfKeyChanged(Archive archive, Location location, ArchiveException failure) {
         if (!Trouble.of(failure).fatal()) {
             return failure;
         }
         return archive.ownership()
-                .keyChange()
+                .keyChange(term.archives()::readKey)
                 .<ArchiveException>map(change -> new SetupException(change.remedy(location.keyFile()), failure))
                 .orElse(failure);
     }

@@ -106,9 +106,9 @@ final class Standby {
     }
 
     /** Runs on a worker. A first key closes the plain backups, so it is of use only once there is an encrypted one. */
-    private static Optional<KeyChange> usefulKeyChange(Archive archive, Job job) {
+    private Optional<KeyChange> usefulKeyChange(Archive archive, Job job) {
         return archive.ownership()
-                .keyChange()
+                .keyChange(term.archives()::readKey)
                 .filter(_ -> job.order().collection().keyFile() != null
                         || archive.list().stream().anyMatch(BackupSummary::encrypted));
     }

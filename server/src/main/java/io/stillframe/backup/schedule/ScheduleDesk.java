@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Tiers;
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.backup.api.Policy;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.AddSchedule;
@@ -28,7 +27,6 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -224,7 +222,7 @@ final class ScheduleDesk {
 
     /** An inherited schedule may be from before its collection's last change of key. */
     private CompletableFuture<Location> followKeyChange(Schedule schedule) {
-        return ask(schedule.location(), archive -> archive.ownership().keyChange())
+        return ask(schedule.location(), archive -> archive.ownership().keyChange(term.archives()::readKey))
                 .thenApply(found -> {
                     found.ifPresent(change -> {
                         if (!change.atHand()) {
@@ -249,7 +247,7 @@ final class ScheduleDesk {
                         archive -> archive.ownership()
                                 .changeKey(
                                         clusterId,
-                                        EncryptionKey.read(Path.of(call.newKeyFile())),
+                                        term.archives().readKey(call.newKeyFile()),
                                         call.newKeyFile(),
                                         random)))
                 .thenCompose(id -> passKeyOn(next.withId(id))

@@ -199,7 +199,7 @@ final class Surveys {
     }
 
     /** Runs on a worker. */
-    private static Findings survey(
+    private Findings survey(
             Archive archive,
             Schedule schedule,
             String clusterId,
@@ -219,7 +219,8 @@ final class Surveys {
             return new Findings(location.withId(id), null, 0, last);
         }
         DestinationCheck.requireCollection(archive, location);
-        Optional<KeyChange> change = archive.ownership().keyChange().filter(KeyChange::atHand);
+        Optional<KeyChange> change =
+                archive.ownership().keyChange(term.archives()::readKey).filter(KeyChange::atHand);
         if (change.isPresent()) {
             return new Findings(location.withKeyFile(requireNonNull(change.get().keyFile())), null, 0, last);
         }

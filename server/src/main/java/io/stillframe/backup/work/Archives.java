@@ -6,7 +6,6 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.runtime.Loop;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -15,7 +14,10 @@ import java.util.function.Function;
 
 /** Opens collections, always on a worker. The key is read there and goes no further. */
 public record Archives(
-        CollectionThreads threads, Function<String, Destination> destinations, BooleanSupplier upgraded) {
+        CollectionThreads threads,
+        Function<String, Destination> destinations,
+        Function<String, EncryptionKey> keys,
+        BooleanSupplier upgraded) {
     public Loop loop() {
         return threads.loop();
     }
@@ -56,9 +58,10 @@ public record Archives(
         return new Archive(destinations.apply(location.uri()), key, upgraded);
     }
 
-    private static EncryptionKey readKey(String file) {
+    /** Call it on a worker. */
+    public EncryptionKey readKey(String place) {
         try {
-            return EncryptionKey.read(Path.of(file));
+            return keys.apply(place);
         } catch (ArchiveException unreadable) {
             throw new SetupException(String.valueOf(unreadable.getMessage()), unreadable);
         }

@@ -2,6 +2,7 @@ package io.stillframe.backup.work;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destinations;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A collection, and how a job or schedule uses it. It holds no secret, so it is safe to store and show.
  *
- * @param keyFile the path at which every node finds the key
+ * @param keyFile the {@linkplain KeySource place} at which every node finds the key
  * @param id the collection's own id, if it is known to exist
  * @param cluster whose backups a restore reads; null if there can be no doubt
  * @param takeOver whether a backup may make this cluster the owner
@@ -36,7 +37,9 @@ public record Location(
 
     /** Checks what an operator gave. */
     public static Location parse(String uri, @Nullable String keyFile) {
-        if (keyFile != null && !Path.of(keyFile).isAbsolute()) {
+        if (keyFile != null
+                && !KeySource.isOfCommand(keyFile)
+                && !Path.of(keyFile).isAbsolute()) {
             throw new StillframeException(ErrorCode.ERR, "give the key file's absolute path, since the nodes open it");
         }
         try {

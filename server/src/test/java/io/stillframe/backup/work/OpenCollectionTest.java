@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.sim.Simulator;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -30,7 +31,8 @@ class OpenCollectionTest {
                     return null;
                 });
         OpenCollection collection = new OpenCollection(
-                new Archives(threads, _ -> destination, () -> true), Location.parse("/backups", null));
+                new Archives(threads, _ -> destination, KeySource.FILES::read, () -> true),
+                Location.parse("/backups", null));
         collection.run(_ -> {});
         runNewestTasksFirst();
 
