@@ -152,10 +152,12 @@ public final class Ownership {
                 || (keys.given() != null && !identity.hadKey(keys.givenId()))) {
             return Optional.empty();
         }
-        Optional<String> atHand = Stream.of(identity.keyFile(), KeySource.placeOfCommand(identity.keyId()))
-                .filter(place -> place != null && hasKeyOf(identity, place, keyAt))
+        Optional<String> atHand = Stream.concat(
+                        Stream.ofNullable(identity.keyFile()), Stream.of(KeySource.placeOfCommand(identity.keyId())))
+                .filter(place -> hasKeyOf(identity, place, keyAt))
                 .findFirst();
-        return Optional.of(new KeyChange(identity.keyId(), atHand.orElse(identity.keyFile()), atHand.isPresent()));
+        return Optional.of(new KeyChange(
+                identity.keyId(), atHand.isPresent() ? atHand.get() : identity.keyFile(), atHand.isPresent()));
     }
 
     /** Anyone who can write to the collection can name a place, so the key there must also hold the given one. */
