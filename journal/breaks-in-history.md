@@ -22,6 +22,7 @@ the restore began, and its cursor then looks like any other.
 **What cannot be done.** Let the former cluster run on after the restore, or let its clock be ahead. Both clusters then give the
 timestamp T. A request from T has the same bytes whichever gave it, and the new cluster must answer for its own T. So no node can refuse the other.
 A cursor names its cluster, and `changes` now prints and takes one. A scan's later pages through Redis still have only a timestamp.
+That proof assumed that both clusters give the same T. Since 0.8.0 [they do not](ledger-of-history.md).
 
 **Not chosen.** A feed from the middle of a load could reach back to its start. It would then give versions at or below its own `resolved`.
 A cancelled rollback could remove its versions instead of writing over them. The store can only clear whole spans, so each key's history would have to be rewritten.

@@ -35,7 +35,7 @@ class ArchitectureTest {
             List.of("archive", "meta"),
             List.of("range"),
             List.of("raft", "wal", "storage"),
-            List.of("mvcc", "governor"),
+            List.of("mvcc", "governor", "history"),
             List.of("client", "rpc", "machine"),
             List.of("environment", "access"),
             List.of("net", "disk"),

@@ -4,6 +4,8 @@ import io.stillframe.access.AuditLog;
 import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.environment.Tuning;
+import io.stillframe.history.Branches;
+import io.stillframe.history.Tags;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.runtime.Loop;
@@ -44,6 +46,16 @@ public interface Cluster {
     /** Whether the upgrade that turns the feature on has been finalized. Any thread may ask. */
     default boolean has(Feature feature) {
         return hasReached(feature.release());
+    }
+
+    /** As this node last heard of them. Any thread may ask. */
+    default Branches branches() {
+        return new Branches(clusterId(), settings().branches());
+    }
+
+    /** Those of {@link #branches}. Hot paths keep their own copy. */
+    default Tags tags() {
+        return has(Feature.HISTORY_LEDGER) ? branches().tags() : Tags.NONE;
     }
 
     /** Whether the metadata leader has answered this node since its start. Until then its view may be old. Any thread may ask. */

@@ -1,5 +1,7 @@
 package io.stillframe.meta;
 
+import io.stillframe.history.Branch;
+import io.stillframe.history.Branches;
 import io.stillframe.meta.placement.SizeMap;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
@@ -54,6 +56,9 @@ public interface MetaLeader {
 
     /** See {@link Settings#inheriting}. The values must be valid. */
     CompletableFuture<?> inheritSettings(SortedMap<String, String> values, boolean forGood);
+
+    /** See {@link Branches#with}. It completes once that is durable, and every live node has been told. */
+    CompletableFuture<?> noteBranches(List<Branch> branches);
 
     /** When cluster time may not have been the time of day, in order, back to the {@link #gcThreshold}. */
     List<UnsettledPeriod> unsettledPeriods();

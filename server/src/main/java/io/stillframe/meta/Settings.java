@@ -2,6 +2,8 @@ package io.stillframe.meta;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.access.User;
+import io.stillframe.history.Branch;
+import io.stillframe.history.Branches;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -16,21 +18,24 @@ import java.util.TreeMap;
  * @param borrowed the names of those that only an unfinished or abandoned restore has set. They are in the same row, so
  *     that an operator's value never passes for a restore's
  * @param users the named users, revoked ones included. They reach the nodes as settings do, but no backup holds them
+ * @param branches the {@link Branches} of history, which reach the nodes in the same way
  */
 public record Settings(
         long version,
         SortedMap<String, String> changed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> borrowed,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, User> users) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, User> users,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Branch> branches) {
     public static final Settings DEFAULTS = new Settings(0, Collections.emptySortedMap());
 
     public Settings {
         borrowed = Objects.requireNonNullElse(borrowed, List.of());
         users = Objects.requireNonNullElse(users, Collections.emptySortedMap());
+        branches = Objects.requireNonNullElse(branches, List.of());
     }
 
     public Settings(long version, SortedMap<String, String> changed) {
-        this(version, changed, List.of(), Collections.emptySortedMap());
+        this(version, changed, List.of(), Collections.emptySortedMap(), List.of());
     }
 
     public <T> T get(Setting<T> setting) {
@@ -52,7 +57,11 @@ public record Settings(
     public Settings withUser(String name, User user) {
         SortedMap<String, User> next = new TreeMap<>(users);
         next.put(name, user);
-        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next));
+        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), branches);
+    }
+
+    public Settings with(Branches next) {
+        return next.all().equals(branches) ? this : new Settings(version + 1, changed, borrowed, users, next.all());
     }
 
     /**
@@ -70,6 +79,6 @@ public record Settings(
     }
 
     private Settings next(SortedMap<String, String> values, List<String> nextBorrowed) {
-        return new Settings(version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users);
+        return new Settings(version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users, branches);
     }
 }

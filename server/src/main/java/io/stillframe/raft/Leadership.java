@@ -111,7 +111,7 @@ public final class Leadership {
     /** The function may raise the stamp. */
     public Entry propose(Entry.Kind kind, byte[] payload, LongUnaryOperator stamping) {
         check(acceptsProposals(), "nothing is proposed during a handover");
-        long timestamp = stamping.applyAsLong(Math.max(log.lastTimestamp() + 1, host.clock()));
+        long timestamp = stamping.applyAsLong(host.stampAfter(log.lastTimestamp()));
         Entry entry = new Entry(log.lastIndex() + 1, term, timestamp, kind, payload);
         raft.append(entry);
         if (kind == Entry.Kind.DATA) {

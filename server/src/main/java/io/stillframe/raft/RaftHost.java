@@ -18,6 +18,11 @@ public interface RaftHost extends Tuning {
     /** The least timestamp for a new entry. */
     long clock();
 
+    /** The timestamp for an entry that follows one with this timestamp. */
+    default long stampAfter(long previous) {
+        return Math.max(previous + 1, clock());
+    }
+
     long appliedIndex();
 
     /** The members as of {@link #appliedIndex()}. */

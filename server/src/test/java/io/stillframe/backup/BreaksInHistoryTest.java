@@ -5,7 +5,6 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -71,7 +70,7 @@ class BreaksInHistoryTest extends ClusterFixture {
         spare.completed(spare.startRestore(NEWEST, ""));
 
         assertRefused(ErrorCode.TOOOLD, () -> changes(spare, former));
-        assertRefused(ErrorCode.RESTORING, () -> spare.await(() -> spare.client.scan(Span.ALL, former, 100)));
+        assertRefused(ErrorCode.TOOOLD, () -> spare.await(() -> spare.client.scan(Span.ALL, former, 100)));
     }
 
     @ParameterizedTest
@@ -134,8 +133,7 @@ class BreaksInHistoryTest extends ClusterFixture {
         pass(5);
 
         assertRefused(ErrorCode.ERR, () -> next.call(new ReadChanges(Span.ALL, 0, former.cursor(), 1, false)));
-        KnownIssue.expectedToFail(
-                "to raise a throwable", () -> assertRefused(ErrorCode.TOOOLD, () -> changes(next, former.resolved())));
+        assertRefused(ErrorCode.TOOOLD, () -> changes(next, former.resolved()));
     }
 
     @Test

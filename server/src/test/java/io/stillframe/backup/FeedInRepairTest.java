@@ -3,9 +3,7 @@ package io.stillframe.backup;
 import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -83,10 +81,7 @@ class FeedInRepairTest {
         ChangePage given = pageBeyondARepair();
         pass(90);
 
-        Throwable refusal = catchThrowable(() -> changesSince(given.resolved()));
-
-        KnownIssue.expectedToFail(
-                "the refusal", () -> assertThat(refusal).as("the refusal").isNotNull());
+        assertRefused(() -> changesSince(given.resolved()));
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.history.Branch;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.UnsettledPeriod;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     It is stored as {@link Manifest#formed}, and not read back here
  * @param unsettled when its timestamps may not have shown the time of day
  * @param lost the periods in which repairs may have lost writes. No incremental takes those out of a state that has them
+ * @param branches its cluster's ledger of history; none before that had finalized the upgrade to 0.8.0
  */
 public record Configuration(
         SortedMap<String, String> settings,
@@ -36,12 +38,14 @@ public record Configuration(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean soundPast,
         @JsonIgnore boolean formed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UnsettledPeriod> unsettled,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Window> lost) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Window> lost,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Branch> branches) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
 
     public Configuration {
         unsettled = Objects.requireNonNullElse(unsettled, List.of());
         lost = Objects.requireNonNullElse(lost, List.of());
+        branches = Objects.requireNonNullElse(branches, List.of());
     }
 
     public Configuration(SortedMap<String, String> settings, List<JsonNode> schedules) {
@@ -50,24 +54,28 @@ public record Configuration(
 
     public Configuration(
             SortedMap<String, String> settings, List<JsonNode> schedules, List<UnsettledPeriod> unsettled) {
-        this(settings, schedules, null, false, false, unsettled, List.of());
+        this(settings, schedules, null, false, false, unsettled, List.of(), List.of());
     }
 
     public Configuration withRanges(RangeStarts starts) {
-        return new Configuration(settings, schedules, starts.pack(), soundPast, formed, unsettled, lost);
+        return new Configuration(settings, schedules, starts.pack(), soundPast, formed, unsettled, lost, branches);
     }
 
     public Configuration withSoundPast(boolean sound) {
-        return new Configuration(settings, schedules, ranges, sound, sound, unsettled, lost);
+        return new Configuration(settings, schedules, ranges, sound, sound, unsettled, lost, branches);
     }
 
     public Configuration withLost(List<Window> windows) {
-        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, windows);
+        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, windows, branches);
+    }
+
+    public Configuration withBranches(List<Branch> ledger) {
+        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, lost, ledger);
     }
 
     /** Also without all else that is only about one full. */
     public Configuration withoutRanges() {
-        return new Configuration(settings, schedules, unsettled);
+        return new Configuration(settings, schedules, unsettled).withBranches(branches);
     }
 
     /** The form that it has in a manifest. */

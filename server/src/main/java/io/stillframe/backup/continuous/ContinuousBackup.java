@@ -189,7 +189,7 @@ public final class ContinuousBackup implements AutoCloseable {
     /** Starts what is due. Call it several times a second. */
     public void advance() {
         Reach reach = host.reach();
-        long asOf = term.time() - SETTLED.toNanos();
+        long asOf = term.cluster().tags().atOrBefore(term.time() - SETTLED.toNanos());
         if (asOf - reach.saved() > BACKLOG_MAX.toNanos()) {
             shortest.stop();
             wider.stop();

@@ -86,6 +86,9 @@ public final class ChangeFeed {
         if (call.limit() < 1 || call.from() < 0) {
             throw new StillframeException(ErrorCode.ERR, "a feed's limit and its timestamp must be positive");
         }
+        if (call.cursor() == null) {
+            cluster.tags().requireOwn(call.from());
+        }
         FeedCursor cursor = call.cursor() == null
                 ? new FeedCursor(span, call.from())
                 : FeedCursor.parse(call.cursor(), cluster.clusterId(), span);

@@ -26,12 +26,14 @@ final class Inheritance {
     private static final String RESTORE_SETTINGS = "restore.";
 
     private final LostWindows windows;
+    private final Forks forks;
     private final MetaLeader leader;
     private final SavedSchedules schedules;
     private final MetaTable<Configuration> pending;
 
     Inheritance(Term term, SavedSchedules schedules, LostWindows windows) {
         this.windows = windows;
+        this.forks = new Forks(term);
         this.leader = term.leader();
         this.schedules = schedules;
         this.pending = leader.table("inheritance.1", Configuration.class);
@@ -40,7 +42,8 @@ final class Inheritance {
     /** What a backup saves. */
     Configuration own() {
         return new Configuration(leader.settings().changed(), schedules.saved(), leader.unsettledPeriods())
-                .withLost(windows.ended());
+                .withLost(windows.ended())
+                .withBranches(forks.saved());
     }
 
     /** Notes what the restore's cluster inherits once it is complete. */
@@ -88,7 +91,7 @@ final class Inheritance {
         }
     }
 
-    private Configuration expected(Job restore) {
+    Configuration expected(Job restore) {
         return Objects.requireNonNullElse(pending.get(Term.rowKey(restore.id())), Configuration.NONE);
     }
 }

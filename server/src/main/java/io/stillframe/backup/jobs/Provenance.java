@@ -154,15 +154,19 @@ final class Provenance {
     /** Whether the job's span now holds another cluster's keys under their own names, so that readers may come with that cluster's timestamps. */
     boolean bringsOthersKeys(Job job) {
         String source = job.plan() instanceof RestorePlan && job.succeeds() ? job.sourceCluster() : null;
-        Renaming renaming = Renaming.orNone(job.order().renaming());
-        return source != null
-                && renaming.from().equals(renaming.to())
-                && job.order().mode() != RestoreMode.DRY_RUN
+        return source != null && takesPlaceOf(source, job.order());
+    }
+
+    /** Whether that will be so, if the order is carried out with that cluster's backups. */
+    boolean takesPlaceOf(String source, Order order) {
+        Renaming renaming = Renaming.orNone(order.renaming());
+        return renaming.from().equals(renaming.to())
+                && order.mode() != RestoreMode.DRY_RUN
                 && !source.equals(term.cluster().clusterId());
     }
 
     /** The other cluster whose keys the job has put in their own place, so that this one may have taken over their clients. */
-    private Optional<String> formerClusterOf(Job job) {
+    Optional<String> formerClusterOf(Job job) {
         return bringsOthersKeys(job) ? Optional.ofNullable(job.sourceCluster()) : Optional.empty();
     }
 
@@ -184,6 +188,10 @@ final class Provenance {
             changes.put(
                     table, KEY, new Row(source, restore.asOf(), restore.id(), isGated(), false, collectionOf(restore)));
         }
+    }
+
+    void requireOwn(long timestamp) {
+        term.cluster().tags().requireOwn(timestamp);
     }
 
     /** Any other job would back up nothing, or load keys that nobody could read. */

@@ -40,6 +40,9 @@ public final class ReadTimes {
         long asOf = given ? order.asOf() : now;
         requireNotFuture(asOf, now);
         windows.requireUsable(asOf, given);
+        if (given) {
+            provenance.requireOwn(asOf);
+        }
         Job restore = restoreInTheWayAt(asOf);
         if (restore == null) {
             if (given && asOf < historyStart()) {

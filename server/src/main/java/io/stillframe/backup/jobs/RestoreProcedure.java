@@ -43,6 +43,7 @@ final class RestoreProcedure implements Procedure {
     private final ReadTimes times;
     private final Provenance provenance;
     private final Inheritance inheritance;
+    private final Forks forks;
     private final Standby standby;
     private final RestoreRanges ranges;
     private final RestoreHolds holds;
@@ -52,6 +53,7 @@ final class RestoreProcedure implements Procedure {
         this.times = times;
         this.provenance = provenance;
         this.inheritance = inheritance;
+        this.forks = new Forks(term);
         this.standby = new Standby(term, times, inheritance);
         this.ranges = new RestoreRanges(term.leader());
         this.holds = new RestoreHolds(term, store);
@@ -144,7 +146,11 @@ final class RestoreProcedure implements Procedure {
         if (!run.isStopped() && job.order().restoresAllKeys() && (follows || provenance.isGated())) {
             inheritance.expect(job, source.configuration());
         }
-        return follows ? completedFuture(true) : inheritance.takeSettingsEarly(job);
+        String cluster = source.chain().backups().getFirst().clusterId();
+        CompletableFuture<?> learnt = provenance.takesPlaceOf(cluster, job.order())
+                ? forks.learnOf(cluster, source.configuration())
+                : completedFuture(true);
+        return follows ? learnt : learnt.thenCompose(_ -> inheritance.takeSettingsEarly(job));
     }
 
     /**
@@ -268,11 +274,19 @@ final class RestoreProcedure implements Procedure {
         return job.with(job.restore().withVisibleAt(Math.max(lastWrite, times.highestInUse() + 1)));
     }
 
+    private CompletableFuture<?> fork(Job job) {
+        return provenance
+                .formerClusterOf(job)
+                .<CompletableFuture<?>>map(source -> forks.forkFor(job, source, inheritance.expected(job)))
+                .orElseGet(CompletableFuture::allOf);
+    }
+
     private CompletableFuture<Void> open(Job job, RestoreFences fences) {
         boolean gated = provenance.isGated() || job.restore().closure() instanceof Closure.BehindGate;
         boolean hidesPast = !gated && provenance.bringsOthersKeys(job);
         return inheritance
                 .take(job)
+                .thenCompose(_ -> fork(job))
                 .thenCompose(_ -> hidesPast ? fences.lift(fences.succession()) : CompletableFuture.allOf())
                 .thenCompose(_ -> fences.lift(fences.current()))
                 .thenCompose(_ -> gated ? fences.lift(fences.gate()) : CompletableFuture.allOf());

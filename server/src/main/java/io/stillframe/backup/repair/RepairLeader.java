@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
+import io.stillframe.backup.jobs.Forks;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.RevivedRestores;
 import io.stillframe.backup.jobs.Term;
@@ -43,6 +44,7 @@ final class RepairLeader {
     private final Rebuilds rebuilds;
     private final Elections elections;
     private final LostTime lostTime;
+    private final ClusterClock clock;
     private CompletableFuture<?> lastStep = CompletableFuture.allOf();
 
     /** The request whose sources the unfinished rows are known to have. */
@@ -50,6 +52,7 @@ final class RepairLeader {
 
     RepairLeader(Term term, SchedulesInRepair schedules, ClusterClock clock) {
         this.lostTime = new LostTime(clock);
+        this.clock = clock;
         this.term = term;
         this.schedules = schedules;
         this.refoundings = new Refoundings(term, schedules);
@@ -111,6 +114,10 @@ final class RepairLeader {
                             .toList());
             if (!stopped) {
                 return preview(request.withDryRun(true), loss, planner, dead);
+            }
+            Optional<CompletableFuture<?>> forking = new Forks(term).advanceForRepair(request.lost(), clock.stamp());
+            if (forking.isPresent()) {
+                return forking.get().thenApply(_ -> report(request, "every node to learn of the repair"));
             }
             boolean hasBackups = !Supply.asked(request, schedules.collections()).isEmpty();
             return areSound(planner.worthReading(hasBackups && loss.survivors().size() == 1))

@@ -107,6 +107,7 @@ public final class Agent implements Cluster, AutoCloseable {
             config.store()
                     .setRetentionNanos(settings.get(Setting.HISTORY_RETENTION).toNanos());
             ranges.setTransferRate(settings.get(Setting.TRANSFER_RATE));
+            ranges.timelines().clock().setTags(tags());
         });
         ticker = loop().repeat(TICK, this::tick);
     }
@@ -435,6 +436,8 @@ public final class Agent implements Cluster, AutoCloseable {
         reporter.tick();
         rightsLease.tick();
         timekeeper.tick();
+        // The end of an upgrade brings tags with no change of the settings.
+        ranges.timelines().clock().setTags(tags());
     }
 
     private List<String> warnings() {

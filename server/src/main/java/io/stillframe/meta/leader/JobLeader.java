@@ -1,5 +1,6 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.history.Branch;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
@@ -156,6 +157,11 @@ final class JobLeader implements MetaLeader {
     @Override
     public CompletableFuture<?> inheritSettings(SortedMap<String, String> values, boolean forGood) {
         return cluster.ask(() -> control.answerJob(new LeaderCalls.InheritSettings(values, forGood)));
+    }
+
+    @Override
+    public CompletableFuture<?> noteBranches(List<Branch> branches) {
+        return cluster.ask(() -> control.answerJob(new LeaderCalls.NoteBranches(branches)));
     }
 
     @Override

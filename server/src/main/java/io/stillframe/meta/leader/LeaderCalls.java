@@ -1,5 +1,7 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.history.Branch;
+import io.stillframe.history.Branches;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
@@ -37,6 +39,8 @@ public final class LeaderCalls {
 
     /** Goes only from one of the leader's loops to the other. */
     record InheritSettings(SortedMap<String, String> values, boolean forGood) implements Call<Call.Ok> {}
+
+    record NoteBranches(List<Branch> branches) implements Call<Call.Ok> {}
 
     private final Cluster cluster;
     private final Leader leader;
@@ -136,6 +140,7 @@ public final class LeaderCalls {
         });
         leader.handle(Admin.SetSetting.class, this::set);
         leader.handle(InheritSettings.class, this::inherit);
+        leader.handle(NoteBranches.class, this::note);
         leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
         leader.handle(
                 Admin.SpreadRanges.class,
@@ -237,6 +242,14 @@ public final class LeaderCalls {
         return new Admin.SettingList(Setting.all().stream()
                 .map(setting -> setting.describe(leader.settings().text(setting)))
                 .toList());
+    }
+
+    /** It tells the nodes even if nothing changes, since an earlier leader may not have got that far. */
+    private CompletableFuture<Call.Ok> note(NoteBranches call) {
+        Branches known = new Branches(cluster.clusterId(), leader.settings().branches());
+        return leader.change(leader.settings().with(known.with(call.branches())))
+                .thenCompose(_ -> nudgeAll())
+                .thenApply(_ -> new Call.Ok());
     }
 
     /** With no change to make, an earlier attempt's may still be on its way to the log. */

@@ -41,6 +41,11 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
     }
 
     @Override
+    public long stampAfter(long previous) {
+        return services.shared().clock().tags().atOrAfter(Math.max(previous + 1, clock()));
+    }
+
+    @Override
     public long appliedIndex() {
         return replica.appliedIndex();
     }

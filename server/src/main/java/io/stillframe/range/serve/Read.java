@@ -55,6 +55,14 @@ record Read(
                 round);
     }
 
+    /** The timestamp that must be of this history, or 0. Jobs and coordinators choose their own. */
+    static long timeGivenByClient(Request request) {
+        if (request instanceof Request.Scan scan && scan.seeksChange()) {
+            return scan.after();
+        }
+        return request instanceof Request.Scan scan && scan.restoreJob() != Request.NO_JOB ? 0 : asOf(request);
+    }
+
     /** The timestamp that a read asks for. */
     static long asOf(Request request) {
         return switch (request) {

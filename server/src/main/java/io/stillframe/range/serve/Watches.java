@@ -7,6 +7,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.Footprint;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
@@ -34,6 +35,7 @@ final class Watches {
 
     private final ReplicaTable replicas;
     private final Store store;
+    private final ClusterClock clock;
     private final WaitingRoom room;
     private final ReadPath reads;
     private final WritePath writes;
@@ -54,10 +56,17 @@ final class Watches {
     /** A proposal with its watches replaced, and the watched keys that were found without a value. */
     private record Resolved(Proposal proposal, boolean changed, List<Key> absent) {}
 
-    Watches(ReplicaTable replicas, Store store, WaitingRoom room, ReadPath reads, WritePath writes) {
+    Watches(
+            ReplicaTable replicas,
+            Store store,
+            ClusterClock clock,
+            WaitingRoom room,
+            ReadPath reads,
+            WritePath writes) {
 
         this.replicas = replicas;
         this.store = store;
+        this.clock = clock;
         this.room = room;
         this.reads = reads;
         this.writes = writes;
@@ -187,8 +196,8 @@ final class Watches {
             if (condition instanceof Condition.UnchangedSince(Key key, long since)) {
                 Version latest = watched.next().seenAt(since);
                 // A version's own timestamp names that version, whatever has become of the history around it.
-                boolean inDoubt =
-                        latest.timestamp() != since && fences.loseTrackAfter(new Span(key, key.next()), since);
+                boolean inDoubt = latest.timestamp() != since
+                        && (clock.tags().isForeign(since) || fences.loseTrackAfter(new Span(key, key.next()), since));
                 long required = inDoubt ? NO_SUCH_VERSION : requiredVersion(latest, since, gcThreshold);
                 condition = new Condition.HasVersion(key, required);
                 changed |= required == NO_SUCH_VERSION;

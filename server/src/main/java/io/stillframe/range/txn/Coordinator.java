@@ -93,7 +93,7 @@ final class Coordinator {
     }
 
     TryId beginTry() {
-        TryId id = new TryId(stamps().coordinator(), ++lastNumber);
+        TryId id = stamps().idOf(++lastNumber, clock.tags());
         live.add(id);
         return id;
     }

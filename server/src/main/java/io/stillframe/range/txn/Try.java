@@ -306,7 +306,7 @@ final class Try implements Proposal.Stamper {
 
     @Override
     public long applyAsLong(long least) {
-        stamp = stamps.next(least);
+        stamp = stamps.next(id, least, coordinator.clock.tags());
         return stamp;
     }
 

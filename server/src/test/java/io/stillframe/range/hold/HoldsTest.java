@@ -2,6 +2,7 @@ package io.stillframe.range.hold;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.history.Tags;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.TryId;
@@ -19,8 +20,8 @@ class HoldsTest {
         List<Long> stamps = new ArrayList<>();
         for (int node = 1; node <= 1000; node++) {
             CommitStamps coordinator = new CommitStamps(node, 77);
-            stamps.add(coordinator.next(5_001));
-            stamps.add(coordinator.next(5_001));
+            stamps.add(coordinator.next(tryOf(node, 77), 5_001, Tags.NONE));
+            stamps.add(coordinator.next(tryOf(node, 77), 5_001, Tags.NONE));
         }
         stamps.add(CommitStamps.plain(5_001));
 
@@ -46,6 +47,6 @@ class HoldsTest {
     }
 
     private static TryId tryOf(int node, long run) {
-        return new TryId(new CommitStamps(node, run).coordinator(), 1);
+        return new CommitStamps(node, run).idOf(1, Tags.NONE);
     }
 }

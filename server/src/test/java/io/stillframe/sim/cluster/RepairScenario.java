@@ -128,9 +128,7 @@ public final class RepairScenario {
         clerks.judge(state, report, unwitnessedTime);
         clerks.missingFrom(state).reversed().stream()
                 .filter(write -> report.spans().stream()
-                        .anyMatch(span -> span.span().contains(write.key())
-                                && span.exactThrough() < write.timestamp()
-                                && write.timestamp() < span.openedAt()))
+                        .anyMatch(span -> span.span().contains(write.key()) && span.exactThrough() < write.timestamp()))
                 .limit(10)
                 .forEach(this::requireNoSecondState);
         if (plot != null) {

@@ -1,0 +1,52 @@
+# Branches of history, and tags in timestamps
+
+**The problem.** A former cluster that runs on, and lost nodes whose clocks were ahead, give timestamps that this cluster reaches too. A feed that was resumed from one
+[went on over 50 lost writes](bugs/timestamp-of-another-history-passes.md). [The earlier proof](breaks-in-history.md) said that no node can refuse such a request, since it has
+the same bytes as a good one. So the bytes had to differ.
+
+**The design.** History is a tree of *branches*, like PostgreSQL's timelines. Each has an id, a parent, the parent's time that it forked at, the time at which it opened, and a tag from 1 to 49.
+A microsecond has 50 slices of 20 ns, and a branch stamps and shows times only in its tag's slice. A node refuses a timestamp whose tag is that of another cluster's branch, or of an own branch that had ended by then.
+
+The list of branches is part of the settings. Those already reach every node, last through restarts and the loss of the metadata group, and are awaited by a repair. It also goes into every manifest.
+A cluster's first tag is a hash of its id, so a cluster that never forks stores nothing.
+
+| Fork | Steps |
+|---|---|
+| A restore from another cluster | It learns the source's branches when it is planned. Before its keys open it adds its own, and tells the live nodes. The tag changes only if another cluster has it |
+| A repair | It adds a branch with a new tag, and waits until every node has that. Only then does it set the time from which the old tag is refused, and wait again. So no survivor's stamp is refused |
+
+## Options
+
+| Option | Why it lost |
+|---|---|
+| Refuse all time before `declare-successor` | Redis users never run that, the former cluster can outlive it, and it does nothing for repairs |
+| A longer timestamp, or a token beside it | Every program that stores a timestamp as a number would break |
+| One exact ending of three digits for each history, 330 in all | Commit stamps already used their last eleven bits to name their coordinator. Both at once leave one stamp in 256 microseconds: 3,900 commits a second for a node |
+| Four of those eleven bits as the tag | It changes no format, but subtracting a second from a timestamp changes its tag, and a program's own time would be refused once in 16 for each ancestor |
+| Take only the own tag, and refuse all others | It would also catch clusters that were restored side by side. But every program that passes nanoseconds from its own clock would fail, first on the day of a disaster. It is used only for a day after a fork from a cluster without tags, where nothing else can work |
+| Keep the refused tags in each range's fences | A repair must change the tag everywhere, since a time from one range is used in all. And healthy ranges would still take the lost nodes' times |
+
+All of these were reasoned, and none was built.
+
+## Commit stamps
+
+Two coordinators that add to one key must never choose the same timestamp. A slice has eight odd values, and eight microseconds give 64 *lanes*, which node ids share out.
+Coordinators of one lane wait for each other on such a key, as those with the same eleven bits did.
+
+At the end of an upgrade both schemes run for a moment. Two nodes at 10,000 commits a second on one key would then tie about once in ten seconds, so that cannot be left to chance.
+A try with a lane has an even coordinator's id, which 0.7.1 never made, and shares no key with a try of the old kind.
+
+## Costs
+
+| | Before | Now |
+|---|---|---|
+| A write's stamp is ahead of the clock's bound by at most | 1 ns | 1 microsecond |
+| A commit's | 2 microseconds | 8 microseconds |
+| Plain writes a second in one range, before stamps outrun the clock | 500 million | 8 million |
+| Commits a second by one node, likewise | 488,000 | 125,000 |
+| Node ids before two coordinators may have to take turns at a key that both add to | 1,024 | 64 |
+
+These are arithmetic. The wait overlaps replication, and no request has a further message. A repair takes two more of its polls. Each manifest grows by about 150 bytes a branch, for at most 32.
+
+**What is left.** A time with stray nanoseconds from a program's own clock is refused once in 50 for each known foreign tag. Two clusters that were restored from one backup do not know each other's tags.
+Nor does a cluster know of a repair that its source had after the last backup.

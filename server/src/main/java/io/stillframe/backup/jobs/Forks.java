@@ -1,0 +1,90 @@
+package io.stillframe.backup.jobs;
+
+import static java.util.stream.Collectors.joining;
+
+import io.stillframe.archive.format.Configuration;
+import io.stillframe.environment.Feature;
+import io.stillframe.history.Branch;
+import io.stillframe.history.Branch.Cause;
+import io.stillframe.history.Branches;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Enters the forks of this cluster's history among its {@link Branches}. Every step is safe to repeat, and does nothing before the upgrade is final. */
+public record Forks(Term term) {
+
+    /** What a backup saves. */
+    List<Branch> saved() {
+        return isOn() ? branches().all() : List.of();
+    }
+
+    /** Takes in the branches of a cluster whose keys are about to be restored. */
+    CompletableFuture<?> learnOf(String source, @Nullable Configuration saved) {
+        List<Branch> news = branches().newsOf(source, saved == null ? List.of() : saved.branches());
+        return isOn() && !news.isEmpty() ? term.leader().noteBranches(news) : CompletableFuture.allOf();
+    }
+
+    /** Call it before the keys open that the job has brought from another cluster. */
+    CompletableFuture<?> forkFor(Job restore, String source, Configuration saved) {
+        if (!isOn()) {
+            return CompletableFuture.allOf();
+        }
+        List<Branch> news = new ArrayList<>(branches().newsOf(source, saved.branches()));
+        Branches known = branches().with(news);
+        String id = idOf("job-" + restore.id());
+        Cause cause =
+                restore.order().restoresAllKeys() && !restore.order().mode().compares()
+                        ? Cause.RESTORE
+                        : Cause.PARTIAL_RESTORE;
+        Branch fork = known.find(id)
+                .orElseGet(() -> known.forkFrom(
+                        source,
+                        restore.asOf(),
+                        cause,
+                        id,
+                        restore.restore().visibleAt().orElseThrow()));
+        // Prefixes may be restored from one source again and again, which would crowd all else out of the ledger.
+        boolean repeats =
+                cause == Cause.PARTIAL_RESTORE && fork.tag() == known.current().tag() && known.hasForkedFrom(source);
+        if (!repeats) {
+            news.add(fork);
+        }
+        return term.leader().noteBranches(news);
+    }
+
+    /**
+     * The next step of a repair's fork, if one is left. Every remaining node must have the settings before each, and after
+     * the last. So they all stamp with the new tag by the time from which the lost nodes' is refused.
+     *
+     * @param now at or after every stamp so far
+     */
+    public Optional<CompletableFuture<?>> advanceForRepair(List<Integer> lost, long now) {
+        if (!isOn()) {
+            return Optional.empty();
+        }
+        String id = idOf(
+                "repair-" + new TreeSet<>(lost).stream().map(String::valueOf).collect(joining("-")));
+        List<Branch> news = branches().find(id).isEmpty()
+                ? List.of(branches().forkForRepair(id))
+                : branches().unopened().stream()
+                        .map(branch -> branch.openedAt(now))
+                        .toList();
+        return news.isEmpty() ? Optional.empty() : Optional.of(term.leader().noteBranches(news));
+    }
+
+    private String idOf(String event) {
+        return term.cluster().clusterId() + "/" + event;
+    }
+
+    private Branches branches() {
+        return new Branches(term.cluster().clusterId(), term.leader().settings().branches());
+    }
+
+    private boolean isOn() {
+        return term.cluster().has(Feature.HISTORY_LEDGER);
+    }
+}

@@ -1,0 +1,128 @@
+package io.stillframe.history;
+
+import io.stillframe.history.Branch.Cause;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A cluster's branches of history, and those of the clusters that it took keys from. Each cluster's are in order. A cluster's
+ * first branch follows from its id, so one that never forked stores none.
+ */
+public record Branches(String cluster, List<Branch> all) {
+    /** Fewer than there are tags, so that one is always free. The oldest branch is forgotten first. */
+    static final int BRANCHES_MAX = 32;
+
+    /** For how long after a fork from a cluster without tags it takes only timestamps that are surely its own. */
+    static final Duration DOUBT = Duration.ofDays(1);
+
+    public Branches {
+        all = all.stream().anyMatch(branch -> branch.cluster().equals(cluster))
+                ? List.copyOf(all)
+                : Stream.concat(Stream.of(Branch.first(cluster, Cause.FOUNDING)), all.stream())
+                        .toList();
+    }
+
+    public Branch current() {
+        return newestOf(cluster).orElseThrow();
+    }
+
+    public Optional<Branch> find(String id) {
+        return all.stream().filter(branch -> branch.id().equals(id)).findFirst();
+    }
+
+    public List<Branch> unopened() {
+        return of(cluster)
+                .filter(branch -> branch.openedAt() == Branch.UNOPENED)
+                .toList();
+    }
+
+    public boolean hasForkedFrom(String source) {
+        return of(source)
+                .anyMatch(parent -> of(cluster).anyMatch(child -> parent.id().equals(child.parent())));
+    }
+
+    /** Each replaces the one with its id, if there is one. */
+    public Branches with(List<Branch> news) {
+        List<Branch> next = new ArrayList<>(all);
+        for (Branch branch : news) {
+            int place = next.stream().map(Branch::id).toList().indexOf(branch.id());
+            if (place < 0) {
+                next.add(branch);
+            } else {
+                next.set(place, branch);
+            }
+        }
+        Branch current = new Branches(cluster, next).current();
+        while (next.size() > BRANCHES_MAX) {
+            next.remove(next.getFirst().equals(current) ? 1 : 0);
+        }
+        return new Branches(cluster, next);
+    }
+
+    /** What there is to learn from the ledger in another cluster's backup, which is empty if that has none. */
+    public List<Branch> newsOf(String source, List<Branch> saved) {
+        if (saved.isEmpty() && newestOf(source).isEmpty()) {
+            return List.of(Branch.first(source, Cause.UNRECORDED));
+        }
+        return saved.stream()
+                .filter(branch -> !branch.cluster().equals(cluster) && !all.contains(branch))
+                .toList();
+    }
+
+    /** The branch that begins once this cluster has another's keys. It keeps the present tag if no other cluster has that. */
+    public Branch forkFrom(String source, long asOf, Cause cause, String id, long openedAt) {
+        int present = current().tag();
+        boolean isShared = all.stream()
+                .anyMatch(branch -> branch.tag() == present && !branch.cluster().equals(cluster));
+        String parent = newestOf(source).orElseThrow().id();
+        return new Branch(id, cluster, cause, parent, asOf, openedAt, isShared ? freeTag(id) : present);
+    }
+
+    /** The lost nodes have the present tag, and their time may have been ahead of the survivors'. */
+    public Branch forkForRepair(String id) {
+        return new Branch(id, cluster, Cause.REPAIR, current().id(), 0, Branch.UNOPENED, freeTag(id));
+    }
+
+    public Tags tags() {
+        List<Branch> own = of(cluster).toList();
+        long firstFork = own.stream()
+                .filter(branch -> branch.parent() != null)
+                .mapToLong(Branch::openedAt)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        long[] ownBefore = new long[Tags.COUNT];
+        Arrays.fill(ownBefore, Tags.UNKNOWN);
+        all.forEach(branch -> ownBefore[branch.tag()] = firstFork);
+        for (int i = 0; i < own.size(); i++) {
+            ownBefore[own.get(i).tag()] = i + 1 < own.size() ? own.get(i + 1).openedAt() : Long.MAX_VALUE;
+        }
+        long doubtFrom = own.stream()
+                .filter(this::hasUnrecordedParent)
+                .mapToLong(Branch::openedAt)
+                .max()
+                .orElse(0);
+        return new Tags(current().tag(), ownBefore, doubtFrom, doubtFrom == 0 ? 0 : doubtFrom + DOUBT.toNanos());
+    }
+
+    private boolean hasUnrecordedParent(Branch child) {
+        return all.stream()
+                .anyMatch(branch ->
+                        branch.cause() == Cause.UNRECORDED && branch.id().equals(child.parent()));
+    }
+
+    private int freeTag(String id) {
+        return Tags.pick(id, tag -> all.stream().noneMatch(branch -> branch.tag() == tag));
+    }
+
+    private Optional<Branch> newestOf(String owner) {
+        return of(owner).reduce((_, later) -> later);
+    }
+
+    private Stream<Branch> of(String owner) {
+        return all.stream().filter(branch -> branch.cluster().equals(owner));
+    }
+}
