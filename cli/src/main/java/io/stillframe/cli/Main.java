@@ -71,6 +71,7 @@ public final class Main {
         commands.put("range", () -> new RangeCommands());
         commands.put("config", () -> new ConfigCommands());
         commands.put("clock", () -> new ClockCommands());
+        commands.put("upgrade", () -> new UpgradeCommands());
         commands.put("backup", () -> new BackupCommands());
         commands.put("restore", () -> new RestoreCommand());
         commands.put("import", () -> new ImportCommand());

@@ -67,6 +67,11 @@ public record Hello(
                 .toBytes();
     }
 
+    /** The same, for a caller that may only learn that it has been removed. */
+    public Hello withAnyFormat() {
+        return new Hello(protocol, FORMAT, clusterId, nodeId, linkTo, clock, application);
+    }
+
     public boolean opensLink() {
         return linkTo != RangeDescriptor.NO_NODE;
     }

@@ -3,18 +3,25 @@ package io.stillframe.environment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The numbers by which nodes tell whether all of them know a release's messages and log entries. What is new in a release
- * waits for {@code Cluster.hasReached} with that release's own number.
+ * The steps that a cluster climbs, and never descends. Each node reports the highest that it knows. {@link Feature} says what a
+ * step turns on, and only the code that carries an upgrade out compares these numbers.
  */
 public final class Release {
-    /** The oldest release whose nodes can be in a cluster with this one's. */
-    public static final int V0_6_0 = 6;
-
+    /** Only stopped clusters come from this release, or from earlier ones. */
     public static final int V0_7_0 = 7;
-    public static final int V0_7_1 = 8;
-    public static final int V0_8_0 = 9;
 
-    /** What this build reports. No gate may name it, or the next upgrade would shut that gate again. */
+    public static final int V0_7_1 = 8;
+
+    /** The upgrade to 0.8.0 is being finalized. A node that saves this step first makes its directory one that 0.7.1 refuses. */
+    public static final int FENCE = 9;
+
+    /** Every node has saved the fence. */
+    public static final int V0_8_0 = 10;
+
+    /** The only other release whose nodes can be in a cluster with this one's. */
+    public static final int PREVIOUS = V0_7_1;
+
+    /** What this build reports. No feature may name it, or the next upgrade would turn that feature off again. */
     public static final int CURRENT = V0_8_0;
 
     public static final String STEP_SKIPPED =
@@ -22,18 +29,21 @@ public final class Release {
 
     private Release() {}
 
-    /** Null for a number that this build does not know. */
+    /** Null for a number that no node reports. */
     public static @Nullable String versionOf(int release) {
         return switch (release) {
-            case V0_6_0 -> "0.6.0";
-            case V0_7_0 -> "0.7.0";
             case V0_7_1 -> "0.7.1";
             case V0_8_0 -> "0.8.0";
             default -> null;
         };
     }
 
-    /** The version of this build, such as 0.7.0, or null if it does not run from its jar. */
+    /** Whether a node that shows this version runs the previous release. */
+    public static boolean isPrevious(@Nullable String version) {
+        return version != null && version.equals(versionOf(PREVIOUS));
+    }
+
+    /** The version of this build, such as 0.8.0, or null if it does not run from its jar. */
     public static @Nullable String ownVersion() {
         return Release.class.getPackage().getImplementationVersion();
     }

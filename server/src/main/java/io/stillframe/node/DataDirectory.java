@@ -269,6 +269,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
             case IDENTITY -> data.resolve("identity.json");
             case TIMELINES -> data.resolve("timelines.json");
             case TRANSACTIONS -> root.resolve("transactions.json");
+            case UPGRADE_HOLD -> root.resolve("upgrade-hold.json");
             case PEERS -> root.resolve("peers.json");
         };
     }

@@ -24,11 +24,14 @@ record Identity(
         boolean replicasToCreate) {
     static final int FORMAT = 1;
 
-    /** The same fields, once this release has run on the directory as a member. Earlier releases refuse it. */
+    /** The same fields, once 0.7.1 or later has run on the directory as a member. Earlier releases refuse it. */
     static final int FORMAT_AFTER_UPGRADE = 4;
 
-    /** The same, once this release has also opened the log. A start can end between the two. */
+    /** The same, once it has also opened the log. A start can end between the two. */
     static final int FORMAT_WITH_LOG_NOTES = 5;
+
+    /** The same, once the upgrade to 0.8.0 is being finalized. Release 0.7.1 refuses it. */
+    static final int FORMAT_FENCED = 6;
 
     static final int FORMAT_OF_V07 = 3;
 

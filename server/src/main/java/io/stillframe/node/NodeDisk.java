@@ -19,6 +19,8 @@ public interface NodeDisk {
         IDENTITY,
         /** Peers' addresses and the settings. It stays when the data is set aside, so that the node can rejoin. */
         PEERS,
+        /** An operator's hold on an upgrade. It stays too, also while the previous release runs. */
+        UPGRADE_HOLD,
         /** The timelines that bind the node. */
         TIMELINES,
         /** Which nodes have Redis transactions that a library would go on with after a break. */

@@ -34,6 +34,7 @@ final class NodeFiles {
     private @Nullable String viewFailure;
     private Loop.@Nullable Timer viewRetry;
     private volatile @Nullable ClusterView viewOnDisk;
+    private volatile boolean holdsUpgrade;
     private volatile SavedTimelines timelinesAtStart = new SavedTimelines(Identity.FORMAT, List.of(), 0, null, null);
 
     // These belong to the worker.
@@ -59,6 +60,8 @@ final class NodeFiles {
 
     /** Release 0.7.0 could mark its own node as removed without proof, and saved no flag. */
     record SavedView(int format, ClusterView view, boolean removalIsProved) {}
+
+    record SavedHold(int format, int release) {}
 
     /** Releases up to 0.5.0 saved no time, and those up to 0.7.0 no {@code oldTimesEnd}. */
     record SavedTimelines(
@@ -114,8 +117,9 @@ final class NodeFiles {
                 write(identity);
             }
             if (view != null) {
-                shutOutEarlierReleases();
+                raiseFormat(Identity.FORMAT_AFTER_UPGRADE);
             }
+            holdsUpgrade = readHold();
             SavedTimelines timelines = readIfSound(NodeDisk.Item.TIMELINES, SavedTimelines.class, "timelines");
             timelinesAtStart = Objects.requireNonNullElse(timelines, timelinesAtStart);
             return new Saved(identity, view, peers != null && peers.removalIsProved());
@@ -184,12 +188,12 @@ final class NodeFiles {
     }
 
     /**
-     * This release keeps to no older ways than those of 0.7.1. Nodes of that release may have peers that need them, until their own
-     * upgrade has ended. Any thread may ask.
+     * After the upgrade, a node of the previous release can only be one that was replaced, or one on an old copy of its disk.
+     * Before the upgrade to that release has ended, its nodes may have older peers, whose ways this one lacks. Any thread may ask.
      */
     boolean refusesPreviousRelease() {
         ClusterView view = viewOnDisk;
-        return view != null && view.release() < Release.V0_7_1;
+        return view != null && (view.release() < Release.PREVIOUS || view.release() >= Release.CURRENT);
     }
 
     /** Completes when the write of a view that is under way has ended, well or not. */
@@ -202,6 +206,31 @@ final class NodeFiles {
                 ? List.of()
                 : List.of("cannot save the cluster's users, settings and members, and would start with older ones: "
                         + viewFailure);
+    }
+
+    boolean holdsUpgrade() {
+        return holdsUpgrade;
+    }
+
+    CompletableFuture<Void> holdUpgrade() {
+        return run(() -> {
+                    disk.write(
+                            NodeDisk.Item.UPGRADE_HOLD,
+                            CheckedFile.encode(new SavedHold(Identity.FORMAT, Release.CURRENT)));
+                    return true;
+                })
+                .thenAccept(saved -> holdsUpgrade = saved);
+    }
+
+    /** A damaged file holds too, since finalizing cannot be undone. */
+    private boolean readHold() throws IOException {
+        byte[] content = disk.read(NodeDisk.Item.UPGRADE_HOLD);
+        try {
+            return content != null
+                    && CheckedFile.decode(content, SavedHold.class).release() == Release.CURRENT;
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     /** What {@link #load} found. */
@@ -222,12 +251,20 @@ final class NodeFiles {
     }
 
     /** Keeps out the releases that would misread what this node may now store. */
-    private void shutOutEarlierReleases() throws IOException {
-        raiseFormat(Identity.FORMAT_AFTER_UPGRADE);
+    private void shutOutEarlierReleases(ClusterView view) throws IOException {
+        raiseFormat(view.release() >= Release.FENCE ? Identity.FORMAT_FENCED : Identity.FORMAT_AFTER_UPGRADE);
     }
 
-    /** Blocks. */
-    void raiseFormat(int least) throws IOException {
+    /** Blocks. The node reports its saved step only after this, so its directory is then fenced if that step says so. */
+    void noteLogOpened() throws IOException {
+        raiseFormat(Identity.FORMAT_WITH_LOG_NOTES);
+        ClusterView view = viewOnDisk;
+        if (view != null) {
+            shutOutEarlierReleases(view);
+        }
+    }
+
+    private void raiseFormat(int least) throws IOException {
         if (format < least) {
             Identity identity = Objects.requireNonNull(identityOnDisk);
             disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(least)));
@@ -236,7 +273,7 @@ final class NodeFiles {
     }
 
     private ClusterView write(ClusterView view) throws IOException {
-        shutOutEarlierReleases();
+        shutOutEarlierReleases(view);
         disk.write(NodeDisk.Item.PEERS, CheckedFile.encode(new SavedView(Identity.FORMAT, view, true)));
         viewOnDisk = view;
         return view;
@@ -278,11 +315,11 @@ final class NodeFiles {
         } catch (IOException malformed) {
             throw new DamagedIdentityException(malformed);
         }
-        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_WITH_LOG_NOTES) {
+        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_FENCED) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "the data directory has format %d, and this Stillframe reads up to %d; run the version that wrote it"
-                            .formatted(identity.format(), Identity.FORMAT_WITH_LOG_NOTES));
+                            .formatted(identity.format(), Identity.FORMAT_FENCED));
         }
         return identity;
     }

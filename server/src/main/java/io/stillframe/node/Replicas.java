@@ -57,7 +57,7 @@ record Replicas(
             if (isNew) {
                 files.write(identity.withReplicasCreated());
             }
-            files.raiseFormat(Identity.FORMAT_WITH_LOG_NOTES);
+            files.noteLogOpened();
             return start(config, identity, roster, self, listener, store, log, threads);
         } catch (IOException | RuntimeException failure) {
             log.close();

@@ -259,6 +259,16 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
+    public boolean holdsUpgrade() {
+        return files.holdsUpgrade();
+    }
+
+    @Override
+    public CompletableFuture<Void> holdUpgrade() {
+        return files.holdUpgrade();
+    }
+
+    @Override
     public CompletableFuture<Void> afterViewWrite() {
         return files.afterViewWrite();
     }

@@ -491,7 +491,7 @@ class RunningHashTest {
         cluster = new TestCluster();
         List.of("", "", "").forEach(cluster::add);
         TestNode last = cluster.nodes.getLast();
-        last.release = Release.V0_6_0;
+        last.release = Release.V0_7_0;
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.send(cluster.nodes.getFirst(), new Admin.Init());

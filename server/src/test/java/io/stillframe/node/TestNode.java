@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Knob;
 import io.stillframe.environment.Release;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.sim.SimDisk;
@@ -12,6 +13,7 @@ import io.stillframe.wal.WalOptions;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ final class TestNode implements NodeConfig.Listener {
     /** Wraps the node's network, from its next start on. */
     @Nullable
     UnaryOperator<ServerNetwork> network;
+
+    /** Times for knobs, by their names, from its next start on. */
+    Map<String, Duration> knobs = Map.of();
 
     List<String> join;
     Node node;
@@ -83,7 +88,7 @@ final class TestNode implements NodeConfig.Listener {
     void startOn(NodeDisk mounted) {
         process = machine.start();
         node = Node.start(new NodeConfig(
-                network == null ? process : withNetwork(process, network.apply(process.network())),
+                withKnobs(network == null ? process : withNetwork(process, network.apply(process.network()))),
                 mounted,
                 address,
                 advertised,
@@ -94,6 +99,18 @@ final class TestNode implements NodeConfig.Listener {
                 this,
                 singleNode,
                 release));
+    }
+
+    private Environment withKnobs(Environment environment) {
+        return knobs.isEmpty()
+                ? environment
+                : (Environment) Proxy.newProxyInstance(
+                        Environment.class.getClassLoader(),
+                        new Class<?>[] {Environment.class},
+                        (_, method, arguments) -> method.getName().equals("valueOf")
+                                        && knobs.containsKey(((Knob) arguments[0]).name())
+                                ? knobs.get(((Knob) arguments[0]).name()).toNanos()
+                                : method.invoke(environment, arguments));
     }
 
     static Environment withNetwork(Environment environment, ServerNetwork network) {

@@ -24,6 +24,7 @@ class ReachTest {
 
     @Test
     void nothingNewIsUsedUntilTheLastNodeIsUpgraded() {
-        assertThat(Scenario.UPGRADE.eventsOfFirst(8)).contains("nodes upgraded");
+        assertThat(Scenario.UPGRADE.eventsOfFirst(8))
+                .contains("nodes upgraded", "nodes taken back to the previous release");
     }
 }

@@ -18,7 +18,6 @@ import io.stillframe.backup.jobs.Order;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
@@ -97,7 +96,7 @@ final class Surveys {
         long keptFrom = store.keptFrom(id);
         ManifestScrub last = scrubs.computeIfAbsent(id, _ -> new ManifestScrub(anyTimeOf(schedule), List.of()));
         LostWindows.Snapshot lost = new JobsInRepair(coordinator).windows().snapshotFor(schedule.location());
-        if (!lost.windows().isEmpty() && term.cluster().hasReached(Release.V0_7_1) && checkedForLostWrites.add(id)) {
+        if (!lost.windows().isEmpty() && checkedForLostWrites.add(id)) {
             term.archives()
                     .call(
                             schedule.location(),

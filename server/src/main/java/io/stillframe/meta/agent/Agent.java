@@ -73,6 +73,7 @@ public final class Agent implements Cluster, AutoCloseable {
     private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
     private final CompletableFuture<Void> firstNews = new CompletableFuture<>();
     private final Loop.Timer ticker;
+    private final UpgradeDesk upgradeDesk;
     private RangeSurvey survey = new RangeSurvey();
     private @Nullable Leader leader;
     private boolean stopping;
@@ -87,6 +88,7 @@ public final class Agent implements Cluster, AutoCloseable {
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
         link = new LeaderLink(this, roster, () -> leader, config.random());
         reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
+        upgradeDesk = new UpgradeDesk(this, config, reporter::reportNow);
         rightsLease =
                 new RightsLease(this, roster, link, config.host(), heard -> changeRoster(() -> roster.update(heard)));
         time = new ClusterTime(this, roster::nodes);
@@ -460,7 +462,8 @@ public final class Agent implements Cluster, AutoCloseable {
                 config.release(),
                 warnings(),
                 ranges.applyDelays(),
-                Release.ownVersion());
+                Release.ownVersion(),
+                upgradeDesk.figures());
     }
 
     private void changeRoster(Runnable change) {

@@ -75,6 +75,12 @@ public record AgentConfig(
         /** Completes on the control loop, once it is on disk. */
         CompletableFuture<Void> saveView(ClusterView view);
 
+        /** Whether an operator has told this node to hold the upgrade to this release. */
+        boolean holdsUpgrade();
+
+        /** Completes on the control loop, once that is on disk. */
+        CompletableFuture<Void> holdUpgrade();
+
         /** The view that a restart would find, if any. */
         @Nullable
         ClusterView viewOnDisk();

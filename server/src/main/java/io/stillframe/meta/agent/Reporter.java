@@ -191,9 +191,7 @@ final class Reporter {
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));
         long askedNanos = config.host().steadyNanos();
         return link.call(report, timeout).thenApply(news -> {
-            // A leader of release 0.6.0 does not say. It has what it was sent in its term.
-            heardThrough = Objects.requireNonNullElse(
-                    news.heardThrough(), news.term() == term ? ranges.stretch().through() : 0L);
+            heardThrough = news.heardThrough();
             if (news.term() != term) {
                 hurry();
             }

@@ -95,7 +95,7 @@ public final class Internal {
      * @param membersVersion the highest {@link Member#version} that it has
      * @param replicaDigest sums up which replicas it has; see {@link Holdings#digestOf}
      * @param changed those of the ranges that it leads on which there is news
-     * @param stretch null from release 0.6.0, which tells each new leader of all its ranges
+     * @param stretch which of its news that is
      */
     public record Report(
             int node,
@@ -108,11 +108,10 @@ public final class Internal {
             long replicaDigest,
             List<RangeReport> changed,
             Condition condition,
-            @Nullable Stretch stretch)
+            Stretch stretch)
             implements Call<News> {
         public ReportRanges ranges() {
-            Stretch numbered = stretch != null ? stretch : new Stretch(0, condition.number(), condition.number(), 0);
-            return new ReportRanges(node, condition.run(), numbered, changed, condition.unled());
+            return new ReportRanges(node, condition.run(), stretch, changed, condition.unled());
         }
     }
 
@@ -145,6 +144,15 @@ public final class Internal {
     public record Condition(
             long run, long number, boolean halting, List<Long> unled, Set<Long> damaged, boolean doubtsNewRanges) {}
 
+    /**
+     * Release 0.7.1 gives none.
+     *
+     * @param savedRelease the cluster's step, as a restart of the node would find it
+     * @param held whether an operator has told this node to hold the upgrade
+     * @param runNanos since its start, and so at most since it last ran another release
+     */
+    public record UpgradeFigures(int savedRelease, boolean held, long runNanos) {}
+
     public record NodeFigures(
             long requestsPerSecond,
             long writeP99Micros,
@@ -155,11 +163,12 @@ public final class Internal {
             int release,
             List<String> warnings,
             ApplyDelays applyDelays,
-            @Nullable String version) {
+            @Nullable String version,
+            @Nullable UpgradeFigures upgrade) {
         public static final NodeFigures NONE = new NodeFigures(
-                0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of(), ApplyDelays.NONE, null);
+                0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of(), ApplyDelays.NONE, null, null);
 
-        /** Version 0.6.0 gives only its release. */
+        /** A node that does not run from its jar gives only its release. */
         @Override
         public @Nullable String version() {
             return version == null ? Release.versionOf(release) : version;
@@ -182,7 +191,7 @@ public final class Internal {
      *
      * @param view has only the members that changed
      * @param expectedReplicas the ranges that the directory has on the node, if the digests differ
-     * @param heardThrough how far the leader has the node's {@linkplain Stretch news}; null from release 0.6.0
+     * @param heardThrough how far the leader has the node's {@linkplain Stretch news}
      */
     public record News(
             long term,
@@ -190,7 +199,7 @@ public final class Internal {
             long gcThreshold,
             ClusterView view,
             @Nullable List<Long> expectedReplicas,
-            @Nullable Long heardThrough) {}
+            long heardThrough) {}
 
     /** Asks whether the directory has something newer than these replicas. */
     public record CheckReplicas(int node, List<Route> replicas) implements Call<NewerRanges> {}

@@ -82,7 +82,7 @@ public final class Leader {
         settingsTable = rows.table(SETTINGS, Settings.class);
         settings = settingsTable.rows().getOrDefault(CURRENT, Settings.DEFAULTS);
         members = new Members(rows, loop);
-        upgrade = new Upgrade(rows, members, founding);
+        upgrade = new Upgrade(rows, members, founding, cluster);
         isFirst = rows.isNew();
         if (isFirst) {
             Rows.Batch first = rows.firstChanges();
@@ -113,7 +113,7 @@ public final class Leader {
         unsettled.note(seen);
     }
 
-    /** The release that every node is known to have. */
+    /** The cluster's step of {@code Release}. */
     public int release() {
         return upgrade.reached();
     }

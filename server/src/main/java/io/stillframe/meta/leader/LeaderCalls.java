@@ -103,6 +103,7 @@ public final class LeaderCalls {
 
     public void register() {
         users.register();
+        leader.upgrade.serve(leader, this::nudgeAll);
         leader.handle(Internal.Report.class, report -> claims.check(report).thenApply(_ -> hear(report)));
         answer(
                 Internal.CheckReplicas.class,
@@ -182,9 +183,7 @@ public final class LeaderCalls {
         }
         leader.members.hear(report);
         users.hear(report);
-        if (leader.upgrade.isDue()) {
-            leader.upgrade.note().thenRun(this::nudgeAll);
-        }
+        leader.upgrade.hear(report);
         ranges.observe(report.clock());
         leader.fitness.hear(report, leader.catalog.hear(report.ranges()));
         Holdings expected = directory.holdings(report.node());

@@ -1,79 +1,256 @@
 package io.stillframe.meta.leader;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.environment.Knob;
 import io.stillframe.environment.Release;
+import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.Member;
+import io.stillframe.meta.UpgradeCalls;
+import io.stillframe.meta.UpgradeCalls.NodeRelease;
+import io.stillframe.meta.UpgradeCalls.UpgradeStatus;
+import io.stillframe.meta.calls.Internal;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Notes, once and for all, which release every node runs at least. Until then nodes keep to the messages and log entries
- * that the release before it knows, so that a cluster can be upgraded one node at a time.
+ * Takes the cluster up the steps of {@link Release}.
+ *
+ * <p>Invariant: no feature is on while any member's directory would open on the previous release. A node can go back at any
+ * moment, so its word that it runs this release is not enough. Finalizing first commits {@link Release#FENCE}, and ends once every
+ * node has reported that step as saved. See {@code journal/a-way-back.md}.
  */
 final class Upgrade {
     static final String NUMBER = "release";
 
+    private static final Logger LOG = LoggerFactory.getLogger(Upgrade.class);
+
+    /** The release whose finalization waits for an operator. */
+    private static final String HELD = "held-release";
+
+    private static final Knob TRIAL = Knob.time("an upgrade's trial", Duration.ofDays(1), Duration.ofSeconds(5));
+    private static final Duration REVIEW_PERIOD = Duration.ofSeconds(1);
+    private static final Duration POLL_PAUSE = Duration.ofMillis(100);
+    private static final Duration POLL_TIME = Duration.ofSeconds(5);
+
     private final Founding founding;
     private final Rows rows;
     private final Members members;
+    private final Loop loop;
+    private final long trialNanos;
+    private final Map<Integer, Long> heardNanos = new HashMap<>();
+    private Supplier<CompletableFuture<Void>> askForReports = CompletableFuture::allOf;
+    private CompletableFuture<?> unattended = CompletableFuture.allOf();
 
-    Upgrade(Rows rows, Members members, Founding founding) {
+    /** When the last node was upgraded. A new leader knows only when the last one started, which may be later. */
+    private @Nullable Long upgradedNanos;
+
+    Upgrade(Rows rows, Members members, Founding founding, Cluster cluster) {
         this.founding = founding;
         this.rows = rows;
         this.members = members;
+        loop = cluster.loop();
+        trialNanos = cluster.tuning().valueOf(TRIAL);
     }
 
-    /** The release that every node is known to have. */
+    /** {@code nudge} has every live node report, and so hear the news. */
+    void serve(Leader leader, Supplier<CompletableFuture<Void>> nudge) {
+        askForReports = nudge;
+        leader.handle(UpgradeCalls.ShowUpgrade.class, _ -> completedFuture(status(leader)));
+        leader.handle(UpgradeCalls.FinalizeUpgrade.class, _ -> finish().thenApply(_ -> status(leader)));
+        leader.repeat(REVIEW_PERIOD, this::review);
+    }
+
+    /** The cluster's step. */
     int reached() {
         return Math.max(founding.release(), (int) rows.number(NUMBER));
     }
 
-    /** Whether every node that may return has now reported a release that is not yet noted. */
-    boolean isDue() {
-        return reached() < Release.CURRENT && reached() < lowestReported();
-    }
-
-    CompletableFuture<Void> note() {
-        return rows.changes().set(NUMBER, lowestReported()).commit();
-    }
-
-    /** Names the running nodes that keep this release from being noted or, once there are none, those that are down. */
-    List<String> warnings() {
-        if (reached() >= Release.CURRENT) {
-            return List.of();
-        }
-        List<Integer> behind = members.all().stream()
-                .filter(member -> member.state().mayReturn())
-                .map(Member::id)
-                .filter(id -> members.figures(id).release() < Release.CURRENT)
-                .toList();
-        List<Integer> running = behind.stream()
-                .filter(id -> members.figures(id).release() >= Release.V0_6_0)
-                .toList();
-        if (!running.isEmpty()) {
-            return List.of("the upgrade waits for nodes " + running
-                    + ", which still run the previous release; restart them on this version");
-        }
-        return behind.isEmpty() || behind.stream().anyMatch(members::isLive)
-                ? List.of()
-                : List.of("the upgrade waits for nodes " + behind
-                        + ", which are down; start them on this version, or remove them");
-    }
-
-    private int lowestReported() {
-        return members.all().stream()
-                .filter(member -> member.state().mayReturn())
-                .mapToInt(member -> members.figures(member.id()).release())
-                .reduce(Release.CURRENT, Math::min);
-    }
-
     /** Refuses a node that is new, or was left out of the upgrade as replaced, if it could not read what the others send. */
     void admit(int release) {
-        if (release < Math.max(Release.V0_6_0, reached())) {
+        if (release < reached()) {
             throw new StillframeException(
                     ErrorCode.ERR, "the cluster runs a later version of Stillframe; upgrade this node before it joins");
         }
+    }
+
+    void hear(Internal.Report report) {
+        if (isFinal()) {
+            return;
+        }
+        heardNanos.put(report.node(), loop.nanoTime());
+        Internal.UpgradeFigures node = upgradeOf(report.node());
+        if (node == null) {
+            upgradedNanos = null;
+        } else if (node.savedRelease() >= Release.FENCE) {
+            // A repair may have rebuilt the rows from a node that had not heard of the fence.
+            reach(Release.FENCE);
+        } else if (node.held() && !isHeld()) {
+            rows.changes().set(HELD, Release.CURRENT).commit();
+        }
+    }
+
+    List<String> warnings() {
+        if (isFinal()) {
+            return List.of();
+        }
+        String obstacle = obstacle(members::isLive);
+        if (obstacle != null) {
+            return List.of(obstacle);
+        }
+        return List.of(
+                "the upgrade is not final, so its new features and some of its fixes are off; see `stillframe upgrade status`");
+    }
+
+    private UpgradeStatus status(Leader leader) {
+        advance();
+        Long leftNanos = trialLeftNanos();
+        return new UpgradeStatus(
+                isFinal(),
+                reached() < Release.FENCE,
+                isHeld(),
+                leftNanos == null ? null : Duration.ofNanos(leftNanos).toSeconds(),
+                NodeRelease.of(leader.nodes()));
+    }
+
+    private void review() {
+        advance();
+        Long leftNanos = trialLeftNanos();
+        if (leftNanos != null && leftNanos == 0 && unattended.isDone()) {
+            unattended = findObstacle().thenAccept(obstacle -> {
+                if (obstacle == null && !isHeld()) {
+                    reach(Release.FENCE);
+                }
+            });
+        }
+    }
+
+    /** Takes the steps that need nobody's word. */
+    private void advance() {
+        if (isFinal() || !nodes(id -> upgradeOf(id) == null).isEmpty()) {
+            return;
+        }
+        reach(Release.PREVIOUS);
+        if (upgradedNanos == null) {
+            upgradedNanos = loop.nanoTime()
+                    - nodes(_ -> true).stream()
+                            .map(this::upgradeOf)
+                            .mapToLong(node -> node == null ? 0 : node.runNanos())
+                            .min()
+                            .orElse(0);
+        }
+        if (nodes(id -> !isFenced(id)).isEmpty()) {
+            reach(Release.CURRENT);
+        }
+    }
+
+    private CompletableFuture<?> finish() {
+        if (isFinal()) {
+            return CompletableFuture.allOf();
+        }
+        return findObstacle()
+                .thenCompose(obstacle -> {
+                    if (obstacle != null && reached() < Release.FENCE) {
+                        throw new StillframeException(ErrorCode.ERR, obstacle);
+                    }
+                    reach(Release.FENCE);
+                    return pollUntil(loop.nanoTime(), () -> {
+                        advance();
+                        return isFinal();
+                    });
+                })
+                .thenCompose(_ -> askForReports.get());
+    }
+
+    /** A node counts as live for some seconds after its end, and may be on its way back. So each must report anew. */
+    private CompletableFuture<@Nullable String> findObstacle() {
+        long askedNanos = loop.nanoTime();
+        IntPredicate answered = id -> heardNanos.getOrDefault(id, askedNanos) - askedNanos > 0;
+        return pollUntil(
+                        askedNanos,
+                        () -> isFinal()
+                                || nodes(id -> members.isLive(id) && !answered.test(id))
+                                        .isEmpty())
+                .<@Nullable String>thenApply(_ -> obstacle(answered));
+    }
+
+    private CompletableFuture<Void> pollUntil(long startNanos, BooleanSupplier done) {
+        return askForReports
+                .get()
+                .thenCompose(_ -> done.getAsBoolean() || loop.nanoTime() - startNanos > POLL_TIME.toNanos()
+                        ? CompletableFuture.allOf()
+                        : Futures.delay(loop, POLL_PAUSE).thenCompose(_ -> pollUntil(startNanos, done)));
+    }
+
+    private @Nullable String obstacle(IntPredicate isUp) {
+        List<Integer> old = nodes(id -> members.isLive(id) && isUp.test(id) && upgradeOf(id) == null);
+        if (!old.isEmpty()) {
+            return "the upgrade waits for nodes " + old
+                    + ", which still run the previous release; restart them on this version";
+        }
+        List<Integer> down = nodes(id -> !members.isLive(id) || !isUp.test(id));
+        return down.isEmpty()
+                ? null
+                : "the upgrade waits for nodes " + down
+                        + ", which are down; start them on this version, or remove them";
+    }
+
+    private void reach(int step) {
+        if (step > reached()) {
+            if (step >= Release.FENCE) {
+                LOG.info(
+                        "The upgrade is {}",
+                        step == Release.FENCE ? "being finalized, and no node can go back" : "final");
+            }
+            rows.changes().set(NUMBER, step).commit().thenCompose(_ -> askForReports.get());
+        }
+    }
+
+    private @Nullable Long trialLeftNanos() {
+        if (upgradedNanos == null || reached() != Release.PREVIOUS || isHeld() || obstacle(members::isLive) != null) {
+            return null;
+        }
+        return Math.max(0, trialNanos - (loop.nanoTime() - upgradedNanos));
+    }
+
+    private boolean isFinal() {
+        return reached() >= Release.CURRENT;
+    }
+
+    private boolean isHeld() {
+        return reached() < Release.FENCE && rows.number(HELD) == Release.CURRENT;
+    }
+
+    private boolean isFenced(int id) {
+        Internal.UpgradeFigures node = upgradeOf(id);
+        return node != null && node.savedRelease() >= Release.FENCE;
+    }
+
+    /** Null unless the node is live, and runs this release. */
+    private Internal.@Nullable UpgradeFigures upgradeOf(int id) {
+        Internal.NodeFigures figures = members.figures(id);
+        return figures.release() >= Release.CURRENT ? figures.upgrade() : null;
+    }
+
+    private List<Integer> nodes(IntPredicate wanted) {
+        return members.all().stream()
+                .filter(member -> member.state().mayReturn())
+                .map(Member::id)
+                .filter(wanted::test)
+                .toList();
     }
 }

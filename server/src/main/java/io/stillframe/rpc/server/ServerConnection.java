@@ -153,7 +153,9 @@ final class ServerConnection implements Network.Receiver {
             pass.requireRole(Role.NODE, "OpenLink");
         }
         Hello own = Hello.of(server.self, RangeDescriptor.NO_NODE);
-        String objection = own.objectionTo(caller);
+        boolean isMember = caller.nodeId() != RangeDescriptor.NO_NODE
+                && server.bans().verdictOn(caller.nodeId()) != Bans.Verdict.CALLER_REMOVED;
+        String objection = (isMember ? own : own.withAnyFormat()).objectionTo(caller);
         if (objection != null) {
             refuse(objection);
             return;

@@ -195,6 +195,7 @@ final class StandIn implements Self {
                 Release.CURRENT,
                 List.of(),
                 ApplyDelays.NONE,
+                null,
                 null);
         Internal.Condition condition =
                 new Internal.Condition(ranges.run(), ++reports, false, ranges.unled(), Set.of(), false);

@@ -55,7 +55,7 @@ public final class ClusterScenario {
         List<Application> users = Application.startAll(world);
         Nemesis nemesis = new Nemesis(world, terminal, hosts, users);
         Optional<Upgrade> upgrade = world.shape().has(Extra.UPGRADE)
-                ? Optional.of(new Upgrade(world, hosts, FAULTY_PERIOD))
+                ? Optional.of(new Upgrade(world, hosts, terminal, FAULTY_PERIOD))
                 : Optional.empty();
         Optional<Outages> outages = zoned ? Optional.of(new Outages(simulator, terminal, hosts)) : Optional.empty();
         nemesis.beforeEachClockJump(() -> {

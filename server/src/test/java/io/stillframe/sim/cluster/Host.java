@@ -7,6 +7,7 @@ import io.stillframe.gateway.SimGateway;
 import io.stillframe.meta.Cluster;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
+import io.stillframe.node.NodeDisk;
 import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Loop;
@@ -15,6 +16,7 @@ import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
+import io.stillframe.sim.release.PreviousRelease;
 import io.stillframe.sim.release.Wiretap;
 import io.stillframe.storage.Store;
 import java.time.Duration;
@@ -50,7 +52,7 @@ final class Host implements NodeConfig.Listener {
     }
 
     Host(World world, String name, String zone) {
-        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.V0_7_1 : Release.CURRENT;
+        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.PREVIOUS : Release.CURRENT;
         this.world = world;
         this.zone = zone;
         simulator = world.simulator();
@@ -104,15 +106,34 @@ final class Host implements NodeConfig.Listener {
     /** Installs this release, and restarts on it unless it runs that already. */
     void upgrade() {
         installedRelease = Release.CURRENT;
-        if (startedRelease != Release.CURRENT && process.isAlive()) {
-            simulator.log(() -> machine + " is upgraded");
-            simulator.count("nodes upgraded");
+        if (startedRelease != Release.CURRENT) {
+            restartFor("nodes upgraded");
+        }
+    }
+
+    /** Installs the previous release, and restarts on it if that opens the directory. */
+    void goBack() {
+        if (startedRelease == Release.CURRENT && process.isAlive() && nodeId() != 0 && !diskIsOld && !isFenced()) {
+            installedRelease = Release.PREVIOUS;
+            restartFor("nodes taken back to the previous release");
+        }
+    }
+
+    private void restartFor(String event) {
+        if (process.isAlive()) {
+            simulator.log(() -> machine + " is among the " + event);
+            simulator.count(event);
             if (simulator.chance(0.7)) {
                 stopGracefully();
             } else {
                 process.kill();
             }
         }
+    }
+
+    private boolean isFenced() {
+        byte[] identity = disk.read(NodeDisk.Item.IDENTITY);
+        return identity != null && !PreviousRelease.opens(identity);
     }
 
     boolean holdsUpgradeBack() {
@@ -229,7 +250,7 @@ final class Host implements NodeConfig.Listener {
     private void start() {
         simulator.log(() -> machine + " starts");
         process = machine.start();
-        startedRelease = installedRelease;
+        startedRelease = isFenced() ? Release.CURRENT : installedRelease;
         if (startedRelease != Release.CURRENT) {
             process.wrapNetwork(network -> new Wiretap(network, address, this::holdsUpgradeBack));
         }

@@ -2,6 +2,10 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
+import io.stillframe.meta.UpgradeCalls;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.release.PreviousRelease;
 import java.time.Duration;
@@ -9,16 +13,21 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
-/** Restarts the hosts that begin on the previous release, on this one. Until the last has, nothing new may be used. */
+/** Upgrades the hosts, takes some back, and tries to finalize at any moment. While one runs the previous release, nothing new may be used. */
 final class Upgrade {
     private static final Duration LOOK_PERIOD = Duration.ofMillis(50);
+    private static final Duration RACE = Duration.ofMillis(100);
+    private static final Duration WAY_BACK_MAX = Duration.ofSeconds(15);
     private static final Set<Operation> WRITES = EnumSet.of(Operation.PUT, Operation.PUT_IF_ABSENT);
 
     private final Simulator simulator;
     private final List<Host> hosts;
+    private final Terminal terminal;
+    private boolean finishing;
 
     /** In most seeds it ends within the period, so that the gate opens amid faults. */
-    Upgrade(World world, List<Host> hosts, Duration period) {
+    Upgrade(World world, List<Host> hosts, Terminal terminal, Duration period) {
+        this.terminal = terminal;
         simulator = world.simulator();
         this.hosts = hosts;
 
@@ -34,11 +43,45 @@ final class Upgrade {
         for (Host host : hosts) {
             simulator.after(simulator.random().nextLong(lengthNanos), host::upgrade);
         }
+        simulator.after(lengthNanos, () -> tryToFinalize(period.toNanos() / 10));
+        simulator.after(simulator.random().nextLong(lengthNanos), this::takeOneBack);
+    }
+
+    /** Some hosts go back just as the leader decides. */
+    private void tryToFinalize(long pauseNanos) {
+        if (finishing || hosts.stream().anyMatch(Host::isGateOpen)) {
+            return;
+        }
+        terminal.send(new UpgradeCalls.FinalizeUpgrade())
+                .thenAccept(status -> simulator.count(
+                        status.finalized() ? "upgrades finalized amid faults" : "finalizations that wait for a node"));
+        if (simulator.chance(0.5)) {
+            simulator.after(simulator.random().nextLong(RACE.toNanos()), this::takeOneBack);
+        }
+        simulator.after(pauseNanos, () -> tryToFinalize(pauseNanos));
+    }
+
+    private void takeOneBack() {
+        if (!finishing) {
+            Host host = simulator.pick(hosts);
+            host.goBack();
+            simulator.after(simulator.random().nextLong(WAY_BACK_MAX.toNanos()), host::upgrade);
+        }
     }
 
     /** Call it on a healed cluster. */
     void finish() {
+        finishing = true;
         hosts.forEach(Host::upgrade);
+        terminal.await(
+                "the upgrade to be finalized",
+                _ -> terminal.send(new UpgradeCalls.FinalizeUpgrade()).handle((status, failure) -> {
+                    if (status == null || !status.finalized()) {
+                        throw new StillframeException(
+                                ErrorCode.UNAVAILABLE, status == null ? Futures.messageOf(failure) : status.toString());
+                    }
+                    return status;
+                }));
         simulator.await(
                 "the release's gate to open",
                 Terminal.PATIENCE,

@@ -1,0 +1,257 @@
+package io.stillframe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.environment.Release;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.UpgradeCalls.FinalizeUpgrade;
+import io.stillframe.meta.UpgradeCalls.HoldUpgrade;
+import io.stillframe.meta.UpgradeCalls.NodeRelease;
+import io.stillframe.meta.UpgradeCalls.ShowUpgrade;
+import io.stillframe.meta.UpgradeCalls.UpgradeStatus;
+import io.stillframe.node.NodeDisk.Item;
+import io.stillframe.rpc.Hello;
+import io.stillframe.sim.release.PreviousRelease;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Any node can go back until the upgrade is finalized, and none once a feature is on. */
+class UpgradeTest {
+    private static final Duration A_DAY = Duration.ofMinutes(4);
+
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void aNewClusterStartsFinalized() {
+        found(Release.CURRENT);
+
+        assertThat(status()).matches(status -> status.finalized() && !status.canGoBack());
+        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(UpgradeTest::canGoBack);
+        assertThatThrownBy(() -> cluster.call(new HoldUpgrade())).hasMessageContaining("no upgrade to hold");
+        assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
+    }
+
+    @Test
+    void everyNodeCanGoBackUntilTheUpgradeIsFinalized() {
+        upgradeAll();
+        assertThat(status()).matches(status -> !status.finalized() && status.canGoBack());
+        assertThat(cluster.nodes).noneMatch(this::hasFeatures).allMatch(UpgradeTest::canGoBack);
+        assertThat(cluster.nodes).allMatch(UpgradeTest::welcomesPrevious);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("not final"));
+
+        assertThat(cluster.call(new FinalizeUpgrade())).matches(status -> status.finalized() && !status.canGoBack());
+
+        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(UpgradeTest::canGoBack);
+        assertThat(cluster.nodes).noneMatch(UpgradeTest::welcomesPrevious);
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("upgrade"));
+    }
+
+    @Test
+    void aNodeOnThePreviousReleaseIsNamedAndKeepsTheWayBackOpen() {
+        upgradeAll();
+        restart(follower(), Release.PREVIOUS);
+
+        assertThatThrownBy(() -> cluster.call(new FinalizeUpgrade())).hasMessageContaining("still run the previous");
+
+        assertThat(status().nodes())
+                .extracting(NodeRelease::version)
+                .containsExactlyInAnyOrder("0.7.1", "0.8.0", "0.8.0");
+        assertThat(cluster.nodes).allMatch(UpgradeTest::canGoBack);
+    }
+
+    @Test
+    void soDoesOneThatHasOnlyJustStoppedUntilItIsRemoved() {
+        upgradeAll();
+        TestNode stopped = follower();
+        stopped.kill();
+
+        assertThatThrownBy(() -> cluster.call(new FinalizeUpgrade()))
+                .hasMessageContaining("[" + stopped.id() + "], which are down");
+        assertThat(cluster.nodes).allMatch(UpgradeTest::canGoBack);
+
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.call(new Admin.RemoveNode(stopped.id()));
+        assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
+    }
+
+    @Test
+    void noFeatureIsOnWhileANodeThatWentBackAtTheLastMomentRunsThePreviousRelease() {
+        upgradeAll();
+        TestNode leaving = follower();
+        Cluster leader = cluster.result(leader().node.cluster());
+        CompletableFuture<UpgradeStatus> answer = cluster.send(leader(), new FinalizeUpgrade());
+        cluster.simulator.await("the fence", Duration.ofSeconds(10), () -> leader.hasReached(Release.FENCE));
+        assertThat(leaving).matches(UpgradeTest::canGoBack);
+
+        restart(leaving, Release.PREVIOUS);
+
+        assertThat(cluster.result(answer)).matches(status -> !status.finalized() && !status.canGoBack());
+        assertThat(cluster.nodes).noneMatch(this::hasFeatures);
+        cluster.put("a", "still served");
+        restart(leaving, Release.CURRENT);
+        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(UpgradeTest::canGoBack);
+    }
+
+    @Test
+    void aNodeThatCannotSaveTheFenceKeepsTheFeaturesOff() {
+        upgradeAll();
+        TestNode slow = follower();
+        slow.stall("files", Duration.ofSeconds(30));
+
+        cluster.send(leader(), new FinalizeUpgrade());
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(slow).matches(UpgradeTest::canGoBack);
+        assertThat(cluster.nodes).noneMatch(this::hasFeatures);
+        cluster.eventually("the end", () -> status().finalized());
+    }
+
+    @Test
+    void itIsFinalizedByItselfADayAfterTheLastNodeWasUpgraded() {
+        upgradeAll();
+        cluster.runFor(A_DAY.dividedBy(2));
+        TestNode last = follower();
+        restart(last, Release.PREVIOUS);
+        assertThat(status().finalizesInSeconds()).isNull();
+        restart(last, Release.CURRENT);
+
+        cluster.runFor(A_DAY.minusSeconds(40));
+        assertThat(status()).matches(status -> status.canGoBack() && status.finalizesInSeconds() < 40);
+        restart(last, Release.CURRENT);
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.nodes).allMatch(this::hasFeatures);
+    }
+
+    @Test
+    void aHoldUnderALeaderOfThePreviousReleaseOutlastsItsNode() {
+        found(Release.PREVIOUS);
+        TestNode first = follower();
+        restart(first, Release.CURRENT);
+
+        assertThat(cluster.result(cluster.send(first, new HoldUpgrade())).held())
+                .isTrue();
+        cluster.nodes.forEach(node -> restart(node, Release.CURRENT));
+        first.kill();
+        first.disk = TestNode.emptyDisk();
+        first.start();
+        cluster.runFor(A_DAY.plusMinutes(1));
+
+        assertThat(status()).matches(status -> status.held() && status.canGoBack());
+        assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
+    }
+
+    @Test
+    void aRepairKeepsTheWayBackOpen() {
+        upgradeAll();
+        List.of(2, 3).forEach(id -> cluster.withId(id).kill());
+        cluster.runFor(Duration.ofSeconds(10));
+        RepairRanges repair = new RepairRanges(List.of(2, 3), null, null, false, false, true, false);
+
+        cluster.eventually("the repair's end", () -> cluster.call(repair).waitingFor() == null);
+
+        assertThat(status().canGoBack()).isTrue();
+        assertThat(cluster.withId(1)).matches(UpgradeTest::canGoBack);
+        assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
+    }
+
+    @Test
+    void aMetadataLeaderThatHasForgottenTheUpgradeKnowsOfItBeforeItsJobsStart() {
+        upgradeAll();
+        List<byte[]> views =
+                cluster.nodes.stream().map(node -> node.disk.read(Item.PEERS)).toList();
+        cluster.call(new FinalizeUpgrade());
+        List<Boolean> known = new ArrayList<>();
+
+        for (int i = 0; i < views.size(); i++) {
+            cluster.nodes.get(i).kill();
+            cluster.nodes.get(i).disk.write(Item.PEERS, views.get(i));
+        }
+        for (TestNode node : cluster.nodes) {
+            node.start();
+            node.node.cluster().thenAccept(seen -> seen.whenLeading(_ -> known.add(seen.hasReached(Release.CURRENT))));
+        }
+        cluster.awaitServing();
+
+        assertThat(known).containsOnly(true);
+    }
+
+    @Test
+    void aNodeOfThePreviousReleaseCannotJoinAFinalizedCluster() {
+        found(Release.CURRENT);
+        TestNode late = cluster.add("");
+        late.release = Release.PREVIOUS;
+        late.start();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.status().nodes()).hasSize(3);
+    }
+
+    @Test
+    void aClusterThatSkippedAReleaseKeepsToThisOneUntilEveryNodeHasRunIt() {
+        found(Release.V0_7_0);
+        assertThat(cluster.nodes).noneMatch(UpgradeTest::welcomesPrevious);
+        cluster.put("a", "1");
+
+        cluster.nodes.forEach(node -> restart(node, Release.CURRENT));
+
+        assertThat(cluster.nodes).allMatch(UpgradeTest::welcomesPrevious);
+        assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
+        assertThat(cluster.get("a")).isEqualTo("1");
+    }
+
+    private void found(int release) {
+        List.of("", "", "").forEach(zone -> cluster.add(zone).release = release);
+        cluster.nodes.forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.call(new Admin.Init());
+        cluster.awaitAllOn(1, 2, 3);
+    }
+
+    private void upgradeAll() {
+        found(Release.PREVIOUS);
+        cluster.nodes.forEach(node -> restart(node, Release.CURRENT));
+    }
+
+    private void restart(TestNode node, int release) {
+        node.kill();
+        node.release = release;
+        node.knobs = Map.of("an upgrade's trial", A_DAY);
+        node.start();
+        cluster.runFor(Duration.ofSeconds(15));
+    }
+
+    private TestNode leader() {
+        return cluster.withId(cluster.status().metaLeader());
+    }
+
+    private TestNode follower() {
+        TestNode leader = leader();
+        return cluster.nodes.stream().filter(node -> node != leader).findFirst().orElseThrow();
+    }
+
+    private UpgradeStatus status() {
+        return cluster.call(new ShowUpgrade());
+    }
+
+    private boolean hasFeatures(TestNode node) {
+        return cluster.result(node.node.cluster()).hasReached(Release.CURRENT);
+    }
+
+    private static boolean canGoBack(TestNode node) {
+        return PreviousRelease.opens(node.disk.read(Item.IDENTITY));
+    }
+
+    private static boolean welcomesPrevious(TestNode node) {
+        Hello own = Hello.of(node.node, 0);
+        Hello previous = new Hello(new Hello.Support(2, 1), new Hello.Support(3, 2), own.clusterId(), 9, 0, 0, false);
+        return own.objectionTo(previous) == null;
+    }
+}
