@@ -61,6 +61,7 @@ ioredis and node-redis send a `MULTI` in one piece, and drop its rest if it is h
 ## What it misses
 
 - A library that does not name itself, and a transaction that pauses for over a minute, or for over 5 s in the tail of a `MULTI`.
+- A library that takes over a minute to notice that its node has vanished. Linux alone takes about 15. Keeping notes for that long would refuse innocent connections for as long after each lost machine.
 - A lost reply to `EXEC`, if the node sees no break within a second and the library comes back later than that. That is a repeated write, which [needs a deadline and a key](write-deadlines.md).
 - The keepers are chosen from each node's own list of members. If three of the five change within one renewal, two majorities need not meet.
 
@@ -68,3 +69,11 @@ ioredis and node-redis send a `MULTI` in one piece, and drop its rest if it is h
 
 `CutTransactionTest` makes ten kinds of cut, and checks that nobody is refused when no transaction was under way. `LettuceReconnectTest` and `RedisClientsTest` use the real libraries.
 In the simulator's `redis` scenario, `LibraryUser` goes on with its transaction on a new connection, and the history judges that `EXEC` by the old watch.
+When a node that does not answer was taken to have cut nothing, five of the first 100 seeds failed for that reason.
+
+On three real nodes, the three libraries ran guarded counters and transfers for 45 s, behind a balancer that broke four connections a second. Two nodes were killed, and one frozen.
+
+| Release | Lost updates: ioredis, node-redis, Lettuce | Money made by half a transfer | Committed under `WATCH` |
+|---|---|--:|--:|
+| 0.7.1 | 65, 1, 69 | 42 | 2,437 |
+| With this design | 0, 0, 0 | 0 | 2,900 |

@@ -11,4 +11,5 @@ That would still drop a row with a stray separator or quote, which is refused be
 
 **Test.** `ImportFileTest.theFirstBadLineIsNamed`, and `aTitleThatCouldBeARowIsLeftOutOnlyOnRequest`.
 
-**Cost.** A spreadsheet pads its title with separators. `Accounts,` is also a row with an empty value, so it now needs `--header-line`, which the refusal names.
+**Cost.** A spreadsheet pads its title with separators, and `Accounts,` is also a row with an empty value. The first fix refused all such titles, which a run over files as people save
+them showed. A title now passes if a padded empty row sets it off from the header, where no sort puts one. Otherwise it needs `--header-line`, which the refusal names.

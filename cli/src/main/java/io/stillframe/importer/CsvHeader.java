@@ -55,6 +55,9 @@ record CsvHeader(int linesAbove, int lines, char separator, List<String> names, 
 
     /** The number of the first line above this that has a key and a field for its value, or is a row of another format. */
     OptionalInt firstRowAbove(String start, Predicate<String> isOtherRow) {
+        // A spreadsheet pads its title with separators, and so too the empty row that sets the title off.
+        boolean isSetOff = linesAbove > 1
+                && LINE_END.split(start, linesAbove + 1)[linesAbove - 1].matches(Pattern.quote("" + separator) + "+");
         for (int above = 0; above < linesAbove; ) {
             String rest = LINE_END.split(start, above + 1)[above];
             String line = rest.lines().findFirst().orElse("");
@@ -64,7 +67,8 @@ record CsvHeader(int linesAbove, int lines, char separator, List<String> names, 
             int key = columnOf("key");
             boolean fits = Math.max(row.width, fields.size()) > Math.max(key, columnOf("value"))
                     && key < fields.size()
-                    && !fields.get(key).isBlank();
+                    && !fields.get(key).isBlank()
+                    && !(isSetOff && fields.size() == 1);
             if ((fits && !line.equalsIgnoreCase(SEPARATOR_HINT + separator)) || isOtherRow.test(line)) {
                 return OptionalInt.of(above + 1);
             }
