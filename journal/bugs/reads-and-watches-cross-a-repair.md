@@ -13,8 +13,11 @@ cluster, ended after their time. A later backup gives a moment inside a window o
 The first design failed only conditions whose time lay inside a window. That is too little: a time before the window is no better, since the client may have read a lost write
 afterwards. But a program may pass a version's own timestamp, which can stay older than the repair for ever. So a condition that names the present version exactly still holds.
 
-**In a mixed cluster** a leaseholder of 0.7.1 answers as before. Nothing new is stored.
+That leaves `WATCH`, which names a version too. A client can watch 100, read a later 150, and find 100 back after the repair, with its old timestamp. So the gateway also
+answers nil if [the tag of history](../ledger-of-history.md) has changed since the `WATCH`. An `EXEC` that was sent before the repair began, and is still being retried after it, escapes that check.
 
-**Test.** `ReadsInRepairTest`.
+**In a mixed cluster** a leaseholder of 0.7.1 answers as before. Only the gateway's check waits for the upgrade to be final.
+
+**Test.** `ReadsInRepairTest`, `WatchCommandTest`.
 
 **Cost.** What a repair kept of a window can no longer be read as a state. Manifests list windows without spans, so the refusal of a restore covers healthy keys too.

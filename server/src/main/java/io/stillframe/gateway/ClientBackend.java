@@ -145,6 +145,11 @@ record ClientBackend(
     }
 
     @Override
+    public int historyTag() {
+        return local.historyTag();
+    }
+
+    @Override
     public void close() {
         client.close();
         if (large != null) {

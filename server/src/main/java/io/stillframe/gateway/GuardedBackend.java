@@ -94,5 +94,10 @@ record GuardedBackend(Backend store, Pass pass) implements Backend {
 
     /** The store belongs to the loop, not to the connection. */
     @Override
+    public int historyTag() {
+        return store.historyTag();
+    }
+
+    @Override
     public void close() {}
 }

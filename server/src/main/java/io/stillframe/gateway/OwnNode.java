@@ -16,6 +16,9 @@ public interface OwnNode {
     /** See {@link Backend#timeMayLag}. */
     boolean timeMayLag();
 
+    /** See {@link Backend#historyTag}. */
+    int historyTag();
+
     /** Whether the metadata leader has told this node that some node still runs 0.6.0. */
     boolean awaitsUpgrade();
 }

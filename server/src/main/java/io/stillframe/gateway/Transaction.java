@@ -43,6 +43,9 @@ final class Transaction {
         /** Null until the keys have been read, and for good if they could not be. */
         long @Nullable [] timestamps;
 
+        /** After a repair a key can have the watched version again, though the client has read a later one. */
+        int historyTag;
+
         Watch(List<Key> keys) {
             this.keys = keys;
         }
@@ -98,6 +101,7 @@ final class Transaction {
                 backend -> Outlines.unchangedSince(backend, keys)
                         .thenCombine(noted, (timestamps, _) -> {
                             watch.timestamps = timestamps;
+                            watch.historyTag = backend.historyTag();
                             return Reply.OK;
                         })
                         .whenComplete((_, _) -> listener.accept(watch.timestamps)));
@@ -206,7 +210,7 @@ final class Transaction {
         Map<Key, Long> earliest = new LinkedHashMap<>();
         for (Watch watch : watches) {
             long[] timestamps = watch.timestamps;
-            if (timestamps == null) {
+            if (timestamps == null || (watch.historyTag != 0 && watch.historyTag != backend.historyTag())) {
                 return CompletableFuture.completedFuture(Reply.NIL_ARRAY);
             }
             for (int i = 0; i < timestamps.length; i++) {

@@ -152,6 +152,13 @@ public final class Node implements Self, OwnNode {
         return ranges != null && ranges.timelines().clock().mayLag();
     }
 
+    @Override
+    public int historyTag() {
+        return services.state() == Future.State.SUCCESS
+                ? services.resultNow().agent().branches().current().tag()
+                : 0;
+    }
+
     /** The least time that a write takes here, or {@link Long#MAX_VALUE} while the node does not know cluster time. */
     long clockUncertaintyNanos() {
         Ranges ranges = ranges();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,27 @@ class WatchCommandTest {
             client.call("WATCH", "");
             client.call("UNWATCH");
             assertThat(transact(client)).as("after UNWATCH").isEqualTo("*[+OK]");
+        }
+    }
+
+    @Test
+    void execAnswersNilAfterARepairThoughTheWatchedVersionIsBack() throws IOException {
+        AtomicInteger tag = new AtomicInteger(1);
+        Backend backend = new MemoryBackend() {
+            @Override
+            public int historyTag() {
+                return tag.get();
+            }
+        };
+        try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);
+                RawClient client = server.connect()) {
+            client.call("SET", "a", "100");
+            client.call("WATCH", "a");
+            tag.set(2);
+            assertThat(transact(client)).isEqualTo("*-1");
+
+            client.call("WATCH", "a");
+            assertThat(transact(client)).isEqualTo("*[+OK]");
         }
     }
 

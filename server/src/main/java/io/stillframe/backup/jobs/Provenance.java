@@ -9,6 +9,7 @@ import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Renaming;
+import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
@@ -290,7 +291,7 @@ final class Provenance {
                         throw new StillframeException(
                                 ErrorCode.ERR,
                                 "no claim could be made in the collection, so another cluster may be the successor already: %s. Repeat the command once the collection can be written or, if you know that there is no other, add --take-over"
-                                        .formatted(Futures.messageOf(failure)));
+                                        .formatted(Trouble.of(failure).reason()));
                     }
                     LOG.warn("The collection could not be told about the succession: {}", Futures.messageOf(failure));
                     return Optional.empty();
