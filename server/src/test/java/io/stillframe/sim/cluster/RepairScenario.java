@@ -217,17 +217,11 @@ public final class RepairScenario {
                 ? Math.min(hosts.size() - 1, world.shape().replicas() / 2 + 1)
                 : simulator.random().nextInt(2, hosts.size());
         runForUpTo(8);
-        List<Integer> ofOneRange = plot != null
-                ? plot.leave()
-                : simulator.pick(terminal.call(new Admin.ListRanges()).ranges()).replicas();
-        while (victims.size() < count) {
-            List<Host> others = survivors().stream()
-                    .filter(host -> plot == null || host != plot.absent)
-                    .toList();
-            List<Host> holders = others.stream()
-                    .filter(host -> ofOneRange.contains(host.nodeId()))
-                    .toList();
-            victims.add(simulator.pick(holders.isEmpty() || simulator.chance(0.1) ? others : holders));
+        if (plot == null) {
+            pickVictims(count);
+        } else {
+            List<Integer> holders = plot.leave();
+            hosts.stream().filter(host -> holders.contains(host.nodeId())).forEach(victims::add);
         }
         if (plot == null && simulator.chance(0.6)) {
             separate(List.of(simulator.pick(survivors())));
@@ -270,6 +264,17 @@ public final class RepairScenario {
             survivors().forEach(this::maybeCrash);
         }
         runForUpTo(6);
+    }
+
+    private void pickVictims(int count) {
+        List<Integer> ofOneRange =
+                simulator.pick(terminal.call(new Admin.ListRanges()).ranges()).replicas();
+        while (victims.size() < count) {
+            List<Host> holders = survivors().stream()
+                    .filter(host -> ofOneRange.contains(host.nodeId()))
+                    .toList();
+            victims.add(simulator.pick(holders.isEmpty() || simulator.chance(0.1) ? survivors() : holders));
+        }
     }
 
     private void bootWithAnyClock(Host host) {

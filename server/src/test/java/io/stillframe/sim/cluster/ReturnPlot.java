@@ -9,17 +9,21 @@ import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.ReplicaStatus;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.Store;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * A node is down while its ranges are split and their parts move. It returns only after the loss, and is sent copies of the parts
@@ -28,11 +32,10 @@ import java.util.concurrent.CompletableFuture;
 final class ReturnPlot {
     private static final PageLimits PAGE = new PageLimits(1 << 20, 10_000);
 
-    final Host absent;
-
     private final Simulator simulator;
     private final Terminal terminal;
     private final List<Host> hosts;
+    private final Host absent;
     private final Set<Key> held = new TreeSet<>();
 
     ReturnPlot(Simulator simulator, Terminal terminal, List<Host> hosts) {
@@ -42,29 +45,63 @@ final class ReturnPlot {
         absent = simulator.pick(hosts);
     }
 
-    /** Returns the voters of the range that is to be lost. */
+    /** Returns the nodes that are to be lost: all others that have some of its keys. */
     List<Integer> leave() {
+        terminal.call(new Admin.SetSetting("replication.dead-after", simulator.pick(List.of("5s", "2m", "2m"))));
         held.addAll(writesOnItsDisk());
         simulator.runFor(Duration.ofSeconds(1));
         held.retainAll(writesOnItsDisk());
-        absent.keepDown();
-        List<String> groups = Clerks.GROUPS.stream()
-                .filter(group -> held.stream().anyMatch(Span.ofPrefix(Key.of(group))::contains))
+        List<Key> inner = Clerks.GROUPS.stream()
+                .map(Key::of)
+                .filter(group -> held.stream().anyMatch(Span.ofPrefix(group)::contains))
+                .filter(group -> !rangeOf(group).span().start().equals(group))
                 .toList();
-        Key doomed = Key.of(simulator.pick(groups.isEmpty() ? Clerks.GROUPS : groups));
+        Key doomed = inner.isEmpty() ? anyGroup() : simulator.pick(inner);
+        Key left = rangeOf(doomed).span().start();
+        absent.keepDown();
         simulator.runFor(Duration.ofSeconds(5));
         terminal.send(new Admin.SplitRanges(List.of(doomed, anyGroup())));
-        for (int moves = simulator.random().nextInt(2, 10); moves > 0; moves--) {
+        for (int moves = simulator.random().nextInt(1, 5); moves > 0; moves--) {
             simulator.runFor(Duration.ofSeconds(1));
-            terminal.send(new Admin.MoveLease(
-                    simulator.chance(0.5) ? Key.EMPTY : anyGroup(),
-                    simulator.pick(hosts).nodeId()));
+            replaceSomeVoter(simulator.chance(0.7) ? left : anyGroup());
         }
-        return terminal.call(new Admin.ListRanges()).ranges().stream()
-                .filter(range -> new Span(range.start(), range.end()).contains(doomed))
-                .findFirst()
-                .map(Admin.RangeInfo::replicas)
-                .orElse(List.of());
+        simulator.runFor(Duration.ofSeconds(1));
+        return rangeOf(doomed).voters().stream()
+                .filter(voter -> voter != absent.nodeId())
+                .toList();
+    }
+
+    /** Unlike the placer, it may leave the absent node in. */
+    private void replaceSomeVoter(Key key) {
+        RangeDescriptor range = rangeOf(key);
+        List<Integer> spare = hosts.stream()
+                .filter(host -> host != absent && !range.hasMember(host.nodeId()))
+                .map(Host::nodeId)
+                .toList();
+        if (!spare.isEmpty()) {
+            change(range, new RangeChange.AddReplica(simulator.pick(spare)));
+            simulator.runFor(Duration.ofMillis(500));
+            change(
+                    range,
+                    new RangeChange.RemoveReplica(
+                            simulator.pick(range.voters()), range.voters().size()));
+        }
+    }
+
+    private void change(RangeDescriptor range, RangeChange change) {
+        running().forEach(ranges -> ranges.change(range.id(), change));
+    }
+
+    private RangeDescriptor rangeOf(Key key) {
+        return running()
+                .flatMap(ranges -> Stream.ofNullable(ranges.route(key)))
+                .map(Route::range)
+                .max(Comparator.comparingLong(RangeDescriptor::generation))
+                .orElseThrow();
+    }
+
+    private Stream<Ranges> running() {
+        return hosts.stream().flatMap(host -> Stream.ofNullable(host.ranges()));
     }
 
     void comeBack() {
