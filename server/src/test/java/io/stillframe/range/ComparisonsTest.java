@@ -100,6 +100,27 @@ class ComparisonsTest {
         assertThat(differing()).containsExactly(3);
     }
 
+    @Test
+    void aLeaderDoesNotWaitForAVoterThatItsLogHasRemoved() {
+        long range = cluster.descriptor("n").id();
+        cluster.lose((to, message) ->
+                message instanceof PeerMessage.OfHash || (to == 3 && message instanceof PeerMessage.ForRaft));
+        increment();
+        cluster.run(100);
+        cluster.lose((_, message) -> message instanceof PeerMessage.ForRange);
+        cluster.startChange("n", new RangeChange.RemoveReplica(3, 2));
+        cluster.node(2).ranges.discardData(range);
+        cluster.run(100);
+        cluster.node(1).store.flush();
+        cluster.restart(1);
+
+        cluster.heal();
+        cluster.separate(2, 3);
+        cluster.run(20_000);
+
+        assertThat(cluster.get("n")).isEqualTo("11");
+    }
+
     private void increment() {
         cluster.ask(cluster.attempt(new Step.Increment(KEY, 1)));
     }

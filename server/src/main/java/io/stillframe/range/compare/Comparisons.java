@@ -147,7 +147,9 @@ public final class Comparisons {
     public boolean pollNoWitnessLeft(Replica replica, Leadership leadership) {
         List<Integer> possible = uncompared.possibleWitnesses(replica, leadership);
         for (int voter : possible) {
-            messenger.send(voter, new HashQuestion(replica.id, replica.log.lastIndex()));
+            // A question about the past is answered at once, with how far the voter has come.
+            long index = replica.raft.members().contains(voter) ? replica.log.lastIndex() : 0;
+            messenger.send(voter, new HashQuestion(replica.id, index));
             messenger.send(voter, new PeerMessage.Obsolete(replica.id, replica.descriptor()));
         }
         return possible.isEmpty();
@@ -301,7 +303,7 @@ public final class Comparisons {
         }
 
         void onAnswer(int from, HashAnswer answer) {
-            uncompared.onAnswer(from, answer);
+            uncompared.onAnswer(replica, from, answer);
             if (round != null) {
                 round.add(from, answer);
                 if (round.isSeconded(node.id())) {

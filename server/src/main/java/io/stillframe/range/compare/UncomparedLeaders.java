@@ -43,8 +43,11 @@ final class UncomparedLeaders {
         this.isLost = isLost;
     }
 
-    void onAnswer(int from, HashAnswer answer) {
-        if (answer.index() == HashAnswer.ABSTAINS) {
+    /** A voter whose removal is logged is sent no more entries, so one that is behind stays so. */
+    void onAnswer(Replica replica, int from, HashAnswer answer) {
+        if (answer.index() == HashAnswer.ABSTAINS
+                || (answer.index() < replica.appliedIndex()
+                        && !replica.raft.members().contains(from))) {
             abstainedNanos.put(new Voter(answer.rangeId(), from), node.loop().nanoTime());
         } else {
             onWitness(answer.rangeId(), from);
