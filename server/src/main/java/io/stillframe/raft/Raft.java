@@ -262,6 +262,7 @@ public final class Raft {
     }
 
     void lead() {
+        check(log.term() == FIRST_TERM || log.votedFor() == host.self(), "a leader has voted for itself in its term");
         elections.endCampaign();
         logInDoubt = false;
         elections.resetBackoff();
@@ -312,6 +313,10 @@ public final class Raft {
 
     void append(Entry entry) {
         boolean truncates = entry.index() <= log.lastIndex();
+        check(entry.index() > commit, "a committed entry is never replaced");
+        check(!truncates || leadership == null, "a leader only adds to its log");
+        check(truncates || entry.timestamp() > log.lastTimestamp(), "timestamps rise with indexes");
+        check(entry.term() <= log.term(), "no entry is of a later term than its member");
         log.append(entry);
         if (entry.kind() != Entry.Kind.DATA) {
             urgentIndex = Math.max(urgentIndex, entry.index());
@@ -323,6 +328,7 @@ public final class Raft {
 
     void commitThrough(long index) {
         if (index > commit) {
+            check(index <= log.lastIndex(), "only logged entries are committed");
             if (commit < urgentIndex) {
                 log.saveCommit(index);
             }

@@ -5,6 +5,7 @@ import io.stillframe.environment.Knob;
 import io.stillframe.protocol.Key;
 import io.stillframe.raft.Entry;
 import io.stillframe.range.DamageWatch;
+import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.RangeLoop;
 import io.stillframe.range.replica.Replica;
@@ -17,7 +18,6 @@ import io.stillframe.range.state.ApplyTask;
 import io.stillframe.range.state.LargeWrite;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.RangeState;
-import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -160,7 +160,7 @@ public final class Applier {
         Batch batch = new Batch();
         while (batch.bytes < node.valueOf(BATCH_BYTES) && !resumable.isEmpty()) {
             ColdKeys.Resumption resumption = resumable.remove();
-            batch.add(resumption.replica(), resumption.task());
+            batch.add(resumption.custody().replica, resumption.task());
             batch.resumed.add(resumption);
         }
         while (batch.bytes < node.valueOf(BATCH_BYTES) && !ready.isEmpty()) {
@@ -171,7 +171,7 @@ public final class Applier {
             }
         }
         // Only now, so that no range has two tasks in the batch.
-        batch.resumed.forEach(resumption -> resumption.replica().letGo());
+        batch.resumed.forEach(resumption -> resumption.custody().letGo());
         if (!batch.tasks.isEmpty()) {
             handToWriter(batch);
         }
@@ -200,14 +200,7 @@ public final class Applier {
 
     private @Nullable ApplyTask nextTask(Replica replica) {
         long from = replica.dispatchedIndex() + 1;
-        if (replica.isGone()
-                || replica.isHeld()
-                || replica.condition.awaitsRoom()
-                || replica.condition.awaitsStall()
-                || (replica.isStalled() && !replica.isStranded())
-                || replica.trust() == Trust.DIFFERS
-                || !replica.hasData()
-                || from > replica.raft.commit()) {
+        if (!replica.mayApply() || from > replica.raft.commit()) {
             return null;
         }
         List<Entry> entries = replica.log.entries(
@@ -246,24 +239,25 @@ public final class Applier {
             scheduler.retrySoon(() -> enqueue(replica));
             return;
         }
-        replica.hold();
+        Custody custody = replica.hold(Custody.Reason.LARGE_WRITE);
         replica.onDispatched(entry.index());
         RangeState state = replica.state();
         largeWrites.begin(() -> {
             try {
                 LargeWrite large = LargeWrite.evaluate(state, entry, store);
-                node.loop().execute(() -> onEvaluated(replica, entry, large));
+                node.loop().execute(() -> onEvaluated(custody, entry, large));
             } catch (DamagedStoreException found) {
                 node.loop().execute(() -> {
                     largeWrites.end();
-                    onDamage(replica, entry, List.of(), found);
+                    onDamage(custody, entry, List.of(), found);
                 });
             }
         });
     }
 
-    private void onEvaluated(Replica replica, Entry entry, LargeWrite large) {
-        replica.letGo();
+    private void onEvaluated(Custody custody, Entry entry, LargeWrite large) {
+        Replica replica = custody.replica;
+        custody.letGo();
         if (!scheduler.isStopped()) {
             Batch alone = new Batch();
             alone.add(replica, new ApplyTask(replica.state(), List.of(entry), null, large, Map.of()));
@@ -299,7 +293,7 @@ public final class Applier {
                         || right.raft.commit() < merge.freezeIndex())) {
             listener.onMergeImpossible(left);
         } else if (leftIsIdle && right != null && right.isQuiet()) {
-            right.hold();
+            right.hold(Custody.Reason.MERGE);
             return right.state();
         } else {
             scheduler.retrySoon(() -> enqueue(left));
@@ -332,28 +326,29 @@ public final class Applier {
         }
         List<Entry> waiting =
                 task.entries().subList(result.outcomes().size(), task.entries().size());
-        replica.hold();
+        Custody custody = replica.hold(Custody.Reason.COLD_KEYS);
         coldKeys.fetch(
-                replica,
+                custody,
                 waiting,
                 result.coldKeys(),
                 resumption -> {
                     resumable.add(resumption);
                     scheduler.requestRound();
                 },
-                found -> onDamage(replica, waiting.getFirst(), result.coldKeys(), found));
+                found -> onDamage(custody, waiting.getFirst(), result.coldKeys(), found));
     }
 
     private void parkIfLacking(Replica replica, Applied result) {
         if (result.lackedBytes() > 0) {
-            replica.hold();
+            Custody custody = replica.hold(Custody.Reason.LACK_OF_ROOM);
             // A later task of the replica's may still be with the writer, which will do nothing with it.
-            writer.run(_ -> {}, () -> loop.strand().execute(() -> awaitRoom(replica, result.lackedBytes())));
+            writer.run(_ -> {}, () -> loop.strand().execute(() -> awaitRoom(custody, result.lackedBytes())));
         }
     }
 
-    private void awaitRoom(Replica replica, long bytes) {
-        replica.letGo();
+    private void awaitRoom(Custody custody, long bytes) {
+        Replica replica = custody.replica;
+        custody.letGo();
         replica.awaitRoom();
         resumeWithRoom(replica, replica.state(), bytes, node.loop().nanoTime());
     }
@@ -373,22 +368,24 @@ public final class Applier {
     }
 
     /** A task of the replica's may still be with the writer, which will do nothing with it. */
-    private void onDamage(Replica replica, Entry entry, List<Key> awaited, DamagedStoreException found) {
+    private void onDamage(Custody custody, Entry entry, List<Key> awaited, DamagedStoreException found) {
+        Replica replica = custody.replica;
         damage.noted(found);
         writer.run(_ -> {}, () -> {
             if (damagedWrites.mayFail(replica, entry)) {
-                damagedWrites.fail(replica, entry, awaited, found, (task, result) -> onFailed(replica, task, result));
+                damagedWrites.fail(replica, entry, awaited, found, (task, result) -> onFailed(custody, task, result));
             } else {
-                replica.letGo();
+                custody.letGo();
                 replica.stall();
                 listener.onStalled(replica);
             }
         });
     }
 
-    private void onFailed(Replica replica, ApplyTask task, Applied result) {
+    private void onFailed(Custody custody, ApplyTask task, Applied result) {
+        Replica replica = custody.replica;
         if (!replica.isGone()) {
-            replica.letGo();
+            custody.letGo();
             report(replica, task, result);
             enqueue(replica);
         }

@@ -6,6 +6,7 @@ import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.Entry;
+import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.ApplyTask;
@@ -50,7 +51,7 @@ public final class ColdKeys {
     private final Set<Replica> cramped = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
     /** A task with which a parked replica can go on, and the memory that it holds until it has been applied. */
-    record Resumption(Replica replica, ApplyTask task, long heldBytes) {}
+    record Resumption(Custody custody, ApplyTask task, long heldBytes) {}
 
     public ColdKeys(LocalNode node, Store store) {
         this.node = node;
@@ -61,12 +62,12 @@ public final class ColdKeys {
 
     /** Answers on the replica's loop, with a task that has at least the first of the entries, unless that one needs a damaged key. */
     void fetch(
-            Replica replica,
+            Custody custody,
             List<Entry> waiting,
             List<Key> keys,
             Consumer<Resumption> then,
             Consumer<DamagedStoreException> onDamage) {
-        Fetch fetch = new Fetch(replica, waiting, keys, then, onDamage);
+        Fetch fetch = new Fetch(custody, waiting, keys, then, onDamage);
         for (int lane = 0; lane < fetch.lanes; lane++) {
             fetch.startLane(lane);
         }
@@ -77,6 +78,7 @@ public final class ColdKeys {
     }
 
     private final class Fetch {
+        private final Custody custody;
         private final Replica replica;
         private final RangeState state;
         private final List<Key> keys;
@@ -92,13 +94,14 @@ public final class ColdKeys {
         private volatile boolean givenUp;
 
         Fetch(
-                Replica replica,
+                Custody custody,
                 List<Entry> waiting,
                 List<Key> keys,
                 Consumer<Resumption> then,
                 Consumer<DamagedStoreException> onDamage) {
             this.onDamage = onDamage;
-            this.replica = replica;
+            this.custody = custody;
+            this.replica = custody.replica;
             this.state = replica.state();
             this.keys = keys;
             this.then = then;
@@ -136,7 +139,7 @@ public final class ColdKeys {
         }
 
         private void resume(ApplyTask task) {
-            Resumption resumption = new Resumption(replica, task, heldBytes.get());
+            Resumption resumption = new Resumption(custody, task, heldBytes.get());
             replica.loop.strand().execute(() -> {
                 if (givenUp) {
                     cramped.add(replica);

@@ -23,6 +23,7 @@ import io.stillframe.range.peer.PeerMessage.CopyReceipts;
 import io.stillframe.range.peer.PeerMessage.CopyReply;
 import io.stillframe.range.peer.PeerMessage.CopyStep;
 import io.stillframe.range.peer.PeerMessage.Verdict;
+import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Messenger;
 import io.stillframe.range.replica.Replica;
@@ -223,7 +224,7 @@ public final class CopyReceiver {
         if (existing != null && canReach(existing, offered.applied())) {
             return Verdict.UP_TO_DATE;
         }
-        if (existing != null && existing.condition.takeNeedlessCopy()) {
+        if (existing != null && lifecycle.earlyProbes.takeNeedlessOffer(existing)) {
             // The leader will probe again, and send its log if that reaches back far enough.
             return Verdict.REFUSED;
         }
@@ -390,9 +391,7 @@ public final class CopyReceiver {
     private void write(Copy copy, CopyPart part) {
         copy.hasAllParts = part.last();
         // From its last part until it is installed, the copy and not the hollow state is what the store holds.
-        if (part.last()) {
-            copy.replica.hold();
-        }
+        Custody custody = part.last() ? copy.replica.hold(Custody.Reason.COPY) : null;
         Consumer<RangeStore> work = stored -> {
             stored.fill(copy.state.shape().descriptor(), part.versions(), copy.offer.gcThreshold());
             if (part.last()) {
@@ -400,10 +399,10 @@ public final class CopyReceiver {
             }
         };
         writer.run(work, () -> {
-            if (part.last()) {
+            if (custody != null) {
                 copy.receipts = new ByteWriter(0);
                 copy.memory.close();
-                flusher.whenFlushed(() -> install(copy));
+                flusher.whenFlushed(() -> install(copy, custody));
             } else {
                 askForNext(copy, part);
             }
@@ -427,9 +426,9 @@ public final class CopyReceiver {
         }
     }
 
-    private void install(Copy copy) {
+    private void install(Copy copy, Custody custody) {
         copies.remove(copy.replica.id);
-        lifecycle.install(copy.replica, copy.state);
+        lifecycle.install(custody, copy.state);
         reply(copy, Verdict.UP_TO_DATE);
     }
 

@@ -20,6 +20,7 @@ import io.stillframe.range.RepairPort.Saved;
 import io.stillframe.range.RepairPort.Trace;
 import io.stillframe.range.hold.Decision;
 import io.stillframe.range.hold.Holds;
+import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.Heirs;
 import io.stillframe.range.state.LogPosition;
@@ -34,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** New ranges in the making: a survivor's rows or none, then what backups add to those, then the survivor's log. */
@@ -46,6 +46,9 @@ final class BuildingSite implements RepairPort.Site {
     private final List<RangeDescriptor> ranges;
     private final @Nullable Survivor survivor;
 
+    /** That of the survivor, or else those of the new ranges' hollow replicas. */
+    private final List<Custody> custodies;
+
     /** The versions of the log's tail that no backup has shown yet, and those that one has. None is in the store. */
     private final SequencedSet<Version> unmatched = new LinkedHashSet<>();
 
@@ -56,7 +59,9 @@ final class BuildingSite implements RepairPort.Site {
 
     private long newestAdded;
 
-    private BuildingSite(Workshop shop, List<RangeDescriptor> ranges, @Nullable Survivor survivor) {
+    private BuildingSite(
+            Workshop shop, List<RangeDescriptor> ranges, @Nullable Survivor survivor, List<Custody> custodies) {
+        this.custodies = custodies;
         this.shop = shop;
         this.ranges = ranges;
         this.survivor = survivor;
@@ -67,15 +72,17 @@ final class BuildingSite implements RepairPort.Site {
         }
     }
 
-    static BuildingSite empty(Workshop shop, List<RangeDescriptor> ranges) {
-        return new BuildingSite(shop, ranges, null);
+    static BuildingSite empty(Workshop shop, List<RangeDescriptor> ranges, List<Custody> hollow) {
+        return new BuildingSite(shop, ranges, null, hollow);
     }
 
-    static CompletableFuture<RepairPort.Site> on(Workshop shop, Replica source, List<RangeDescriptor> ranges) {
+    static CompletableFuture<RepairPort.Site> on(Workshop shop, Custody custody, List<RangeDescriptor> ranges) {
+        Replica source = custody.replica;
         return shop.tails().remainsOf(source).thenCompose(remains -> {
             SpilledTail spilled = new SpilledTail(shop, source, remains, key -> holds(ranges, key));
             return spilled.replay()
-                    .thenApply(_ -> new BuildingSite(shop, ranges, new Survivor(source, remains, spilled)));
+                    .thenApply(_ ->
+                            new BuildingSite(shop, ranges, new Survivor(source, remains, spilled), List.of(custody)));
         });
     }
 
@@ -273,7 +280,9 @@ final class BuildingSite implements RepairPort.Site {
         }
         heirs.forEach(heir -> Heirs.noteLosses(heir, losses));
         List<Version> rows = List.of(new Version(recordOf(ranges.getFirst().id()), 0, Json.toBytes(founded)));
-        return shop.succeed(survivor == null ? null : survivor.replica(), heirs, versions, rows)
+        return (survivor == null
+                        ? shop.complete(custodies, heirs, versions, rows)
+                        : shop.succeed(custodies.getFirst(), heirs, versions, rows))
                 .thenApply(_ -> founded);
     }
 
@@ -311,14 +320,13 @@ final class BuildingSite implements RepairPort.Site {
     @Override
     public CompletableFuture<Void> abandon() {
         return shop.onLoop(() -> {
-            ranges.stream()
-                    .flatMap(range -> Stream.ofNullable(shop.replicas().get(range.id())))
-                    .forEach(Replica::letGo);
             if (survivor == null) {
+                custodies.forEach(Custody::letGo);
                 return CompletableFuture.allOf();
             }
-            Replica replica = survivor.replica();
-            return Retraction.of(shop, replica).exceptionally(_ -> false).thenRun(replica::resume);
+            return Retraction.of(shop, survivor.replica())
+                    .exceptionally(_ -> false)
+                    .thenRun(custodies.getFirst()::resume);
         });
     }
 }

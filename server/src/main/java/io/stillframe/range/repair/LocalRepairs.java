@@ -10,6 +10,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.range.MetaLease;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.hold.Holds;
+import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.state.Heirs;
@@ -30,7 +31,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** {@link RepairPort} on this node's replicas. */
@@ -166,7 +166,7 @@ public final class LocalRepairs implements RepairPort {
         boolean wanted =
                 !replica.isGone() && isAlone(replica) && replica.shape().span().equals(span);
         boolean busy = !replica.isStalled() && (replica.isHeld() || replica.isApplying());
-        replica.condition.setAwaitsStall(wanted && busy);
+        replica.setStopping(wanted && busy);
         if (wanted && busy) {
             shop.node().loop().schedule(IDLE_PAUSE, () -> stallOnceIdle(replica, span));
         } else if (wanted && !replica.isHeld()) {
@@ -206,12 +206,12 @@ public final class LocalRepairs implements RepairPort {
             }
             return holding(
                     source,
-                    () -> Retraction.of(shop, source).thenCompose(asItWas -> {
+                    custody -> Retraction.of(shop, source).thenCompose(asItWas -> {
                         if (!asItWas || !isSound(source)) {
-                            source.resume();
+                            custody.resume();
                             return completedFuture(Optional.empty());
                         }
-                        return BuildingSite.on(shop, source, ranges).thenApply(Optional::of);
+                        return BuildingSite.on(shop, custody, ranges).thenApply(Optional::of);
                     }));
         });
     }
@@ -233,8 +233,10 @@ public final class LocalRepairs implements RepairPort {
                         .forEach(replica ->
                                 shop.lifecycle().giveWay(replica, range.span().start()));
             }
-            ranges.forEach(range -> shop.lifecycle().hollow(range).hold());
-            return shop.write(_ -> {}).thenApply(_ -> BuildingSite.empty(shop, ranges));
+            List<Custody> hollow = ranges.stream()
+                    .map(range -> shop.lifecycle().hollow(range).hold(Custody.Reason.REPAIR))
+                    .toList();
+            return shop.write(_ -> {}).thenApply(_ -> BuildingSite.empty(shop, ranges, hollow));
         });
     }
 
@@ -270,9 +272,9 @@ public final class LocalRepairs implements RepairPort {
             RangeState heir = Heirs.of(group, position, null, new Holds(), List.of(), Past.NONE);
             return holding(
                     former,
-                    () -> loggedRows(former)
+                    custody -> loggedRows(former)
                             .thenCompose(tail -> shop.read(() -> amended(tail, amend)))
-                            .thenCompose(rows -> shop.succeed(former, List.of(heir), List.of(), rows)));
+                            .thenCompose(rows -> shop.succeed(custody, List.of(heir), List.of(), rows)));
         });
     }
 
@@ -295,12 +297,12 @@ public final class LocalRepairs implements RepairPort {
     }
 
     /** The replica stays held unless the work fails. */
-    private <T> CompletableFuture<T> holding(Replica replica, Supplier<CompletableFuture<T>> work) {
+    private <T> CompletableFuture<T> holding(Replica replica, Function<Custody, CompletableFuture<T>> work) {
         shop.requireQuiet(replica);
-        replica.hold();
-        return Futures.attempt(work).whenComplete((_, failure) -> {
+        Custody custody = replica.hold(Custody.Reason.REPAIR);
+        return Futures.attempt(() -> work.apply(custody)).whenComplete((_, failure) -> {
             if (failure != null) {
-                replica.resume();
+                custody.resume();
             }
         });
     }

@@ -14,6 +14,7 @@ import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.StoreWriter;
 import io.stillframe.range.apply.TailReplay;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
@@ -21,6 +22,7 @@ import io.stillframe.range.reshape.Lifecycle;
 import io.stillframe.range.reshape.Remnants;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
+import io.stillframe.range.state.Tombstone;
 import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
@@ -134,13 +136,23 @@ public record Workshop(
     }
 
     /**
-     * Puts the heirs in the place of a held replica, or of their own held and hollow ones, in one batch.
+     * Puts the heirs in the place of a held replica, in one batch.
      *
      * @param rows system rows to set or delete in that batch
      */
     CompletableFuture<Void> succeed(
-            @Nullable Replica former, List<RangeState> heirs, List<Version> versions, List<Version> rows) {
-        List<Replica> hollow = lifecycle.succeed(former, heirs, versions, rows);
+            Custody former, List<RangeState> heirs, List<Version> versions, List<Version> rows) {
+        return install(lifecycle.succeed(former, heirs, versions, rows), heirs);
+    }
+
+    /** The same for heirs that have hollow replicas of their own. */
+    CompletableFuture<Void> complete(
+            List<Custody> hollow, List<RangeState> heirs, List<Version> versions, List<Version> rows) {
+        writer.run(stored -> stored.succeed(null, null, Tombstone.NONE, heirs, versions, rows), () -> {});
+        return install(hollow, heirs);
+    }
+
+    private CompletableFuture<Void> install(List<Custody> hollow, List<RangeState> heirs) {
         CompletableFuture<Void> done = new CompletableFuture<>();
         writer.run(
                 _ -> {},

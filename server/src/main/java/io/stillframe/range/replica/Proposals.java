@@ -1,5 +1,6 @@
 package io.stillframe.range.replica;
 
+import static io.stillframe.runtime.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.Response;
@@ -60,6 +61,7 @@ final class Proposals {
 
     void onApplied(long index, Response outcome) {
         Proposal first = pending.peek();
+        check(first == null || first.index() >= index, "every proposal is answered");
         if (first != null && first.index() == index) {
             answer(pending.remove(), outcome);
         }

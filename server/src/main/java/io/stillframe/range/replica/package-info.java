@@ -3,6 +3,7 @@
  *
  * <ul>
  *   <li>An entry is committed, dispatched to the store's writer, applied and released, in that order.
+ *   <li>A replica is in one {@code ReplicaState}. Whoever holds it has a {@code Custody}, and it has one holder at a time.
  *   <li>The spans of a node's replicas never overlap.
  *   <li>A replica has no lock. Other threads see its {@code ReplicaView}, which is replaced whole. A reader takes a
  *       view, reads the store, and then checks that the replica still has the same shape.

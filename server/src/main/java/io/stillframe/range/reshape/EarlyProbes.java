@@ -4,8 +4,11 @@ import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.WeakHashMap;
 
 /** Keeps a new range's first append for a moment, since it often arrives just before this node applies the split. */
 public final class EarlyProbes {
@@ -16,6 +19,9 @@ public final class EarlyProbes {
 
     private final Loop loop;
     private final SequencedMap<Long, Probe> probes = new LinkedHashMap<>();
+
+    /** Those that were born only after this node had asked for a copy. */
+    private final Set<Replica> askedForCopy = Collections.newSetFromMap(new WeakHashMap<>());
 
     public EarlyProbes(Loop loop) {
         this.loop = loop;
@@ -38,10 +44,15 @@ public final class EarlyProbes {
         return loop.nanoTime() - firstSeenNanos >= PATIENCE_NANOS;
     }
 
+    /** True once for such a replica, since the offer that answers would erase its keys for nothing. */
+    public boolean takeNeedlessOffer(Replica replica) {
+        return askedForCopy.remove(replica);
+    }
+
     void deliverTo(Replica replica) {
         Probe probe = probes.remove(replica.id);
         if (probe != null && isOverdue(probe.firstSeenNanos())) {
-            replica.condition.expectNeedlessCopy();
+            askedForCopy.add(replica);
         }
         if (probe != null && replica.probation.isOver()) {
             replica.raft.receive(probe.from(), probe.append());

@@ -13,6 +13,7 @@ import io.stillframe.raft.RaftLog;
 import io.stillframe.range.apply.Applier;
 import io.stillframe.range.apply.StoreWriter;
 import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
@@ -49,6 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class Lifecycle implements Applier.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
 
+    public final EarlyProbes earlyProbes;
     private final LocalNode node;
     private final ReplicaTable replicas;
     private final StoreWriter writer;
@@ -56,7 +58,6 @@ public final class Lifecycle implements Applier.Listener {
     private final Replica.Events events;
     private final Merges merges;
     private final Tombstones tombstones;
-    private final EarlyProbes earlyProbes;
     private final Remnants remnants;
 
     public Lifecycle(
@@ -182,6 +183,7 @@ public final class Lifecycle implements Applier.Listener {
 
     private void onReshaped(Replica replica, RangeShape before) {
         RangeDescriptor range = replica.descriptor();
+        check(replicas.overlapping(range).isEmpty(), "a key has one replica on a node");
         range.members().forEach(replica::track);
         node.listener().onRangeChanged(replica.id);
         Leadership leadership = replica.raft.leadership();
@@ -269,17 +271,11 @@ public final class Lifecycle implements Applier.Listener {
     }
 
     /**
-     * Hands a held replica's keys to new ranges or, given none, completes their own held and hollow replicas. Returns the
-     * heirs' replicas, to be {@linkplain #install installed} once the store has been flushed.
+     * Hands a held replica's keys to new ranges. Returns the heirs' hollow replicas, to be {@linkplain #install installed} once the
+     * store has been flushed.
      */
-    public List<Replica> succeed(
-            @Nullable Replica former, List<RangeState> heirs, List<Version> versions, List<Version> rows) {
-        if (former == null) {
-            writer.run(stored -> stored.succeed(null, null, Tombstone.NONE, heirs, versions, rows), () -> {});
-            return heirs.stream()
-                    .map(heir -> requireNonNull(replicas.get(heir.shape().id())))
-                    .toList();
-        }
+    public List<Custody> succeed(Custody custody, List<RangeState> heirs, List<Version> versions, List<Version> rows) {
+        Replica former = custody.replica;
         RangeState state = former.state();
         Tombstone tombstone = Tombstone.at(former.shape().generation()).withVoteOf(former.log);
         RangeDescriptor kept = partBefore(heirs.getFirst().shape().span().start(), former.descriptor());
@@ -291,17 +287,15 @@ public final class Lifecycle implements Applier.Listener {
             forget(former);
         } else {
             RangeState rest = RangeState.hollow(kept);
-            former.letGo();
+            custody.letGo();
             former.replaceState(rest);
             writer.run(stored -> stored.succeed(state, rest, Tombstone.NONE, heirs, versions, rows), () -> {});
             former.raft.doubtLeader();
             node.listener().onRangeChanged(former.id);
         }
-        List<Replica> hollow = heirs.stream()
-                .map(heir -> open(RangeState.hollow(heir.shape().descriptor())))
+        return heirs.stream()
+                .map(heir -> open(RangeState.hollow(heir.shape().descriptor())).hold(Custody.Reason.REPAIR))
                 .toList();
-        hollow.forEach(Replica::hold);
-        return hollow;
     }
 
     /** Deletes a quiet replica's data, and frees its keys from this one on for a range that a repair makes. */
@@ -332,8 +326,9 @@ public final class Lifecycle implements Applier.Listener {
     }
 
     /** Gives a held, hollow replica the state of a copy that is on disk. */
-    public void install(Replica replica, RangeState copied) {
-        replica.letGo();
+    public void install(Custody custody, RangeState copied) {
+        Replica replica = custody.replica;
+        custody.letGo();
         replica.replaceState(copied);
         replica.releaseLogThrough(replica.appliedIndex());
         events.onCommit(replica);
@@ -406,6 +401,9 @@ public final class Lifecycle implements Applier.Listener {
     }
 
     private void destroy(Replica replica, Tombstone cause, Spared spared) {
+        check(
+                !replica.isHeld() && !replica.isApplying(),
+                "a replica is erased only while the writer has nothing of it");
         RangeState state = replica.state();
         Tombstone tombstone = cause.withVoteOf(replica.log);
         // The writer may erase the keys at once. A reader that still saw the old view would take them for absent.

@@ -8,6 +8,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.apply.StoreWriter;
 import io.stillframe.range.apply.TailReplay;
+import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
@@ -103,13 +104,13 @@ public final class Remnants {
             waiting.put(replica, () -> spare(replica, unneeded, due, erase));
         } else {
             replaying = true;
-            replica.hold();
+            Custody custody = replica.hold(Custody.Reason.REMNANT);
             tails.remainsOf(replica)
                     .thenCompose(remains -> tails.run(
                             replica, remains, () -> completedFuture(remains.tailBytes() < tails.heapBytesMax())))
                     .whenComplete((remains, damage) -> {
                         if (!services.scheduler().isStopped()) {
-                            replica.resume();
+                            custody.resume();
                             if (due.getAsBoolean()) {
                                 erase.accept(
                                         new Spared(describe(replica, rest), damage == null ? remains.tail() : null));
@@ -167,7 +168,7 @@ public final class Remnants {
                 .map(RangeState::hollow)
                 .map(this::open)
                 .toList();
-        claims.forEach(Replica::hold);
+        claims.forEach(claim -> claim.hold(Custody.Reason.REMNANT));
         writer.call(erase, states -> {
             claims.forEach(table::remove);
             for (RangeState state : states) {
