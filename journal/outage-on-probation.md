@@ -56,6 +56,9 @@ The `probation` scenario judges every answer by the true time. Its first seeds f
 
 - Outside a probation, a request reads one more volatile field. No sync or round trip is added.
 - In one, each write that reads a key is looked up first, and "now" lags by the outage. The `time` scenario used to forbid that. It now allows it while a node says that it may lag, and only with wrong clocks.
+- A start beside one absent node, of seven or more, must wait out the 20 s that this node may have stamped beyond the saved time. A jump used to cover them. The `outage` scenario
+  demanded writes within 20 s from clocks that were an hour ahead, and 26 of 100 seeds failed on that. Those seeds now get the 40 s of other wrong clocks. Jumping by just 20 s would
+  have met the old limit, but expired keys on a wall clock's word.
 - Without NTP, lifetimes are refused for ten minutes after a long outage, or until `clock accept`.
 - Wall clocks that are set forward by a minute are followed only by drift, in 33 hours, or on `clock accept`. Times of day in `--as-of` are refused meanwhile.
 

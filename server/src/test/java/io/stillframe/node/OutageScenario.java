@@ -79,7 +79,8 @@ public final class OutageScenario {
             cluster.runFor(Duration.ofNanos(simulator.between(Duration.ZERO, Duration.ofMillis(500))));
         }
         long startNanos = simulator.nowNanos();
-        boolean clocksShowTheOutage = outage.plus(wallError).toSeconds() > 30;
+        // Clocks that are far ahead are not believed, so they shorten no wait.
+        boolean clocksShowTheOutage = wallError.isZero() && outage.toSeconds() > 30;
         simulator.await(
                 "writes to go on",
                 Duration.ofSeconds(clocksShowTheOutage ? 20 : 40),
