@@ -48,6 +48,8 @@ rebuilt metadata group then hands out ids above the highest that is buried.
 
 - The hollow replica first kept its old generation over the shorter span. A leader that had not applied the split would then have been refused for the
   remnant's sake, and told of nothing newer, for ever. It takes the copy's descriptor, as if the copy had begun.
+- A replica that a copy had taken in first became a remnant even while something else kept that copy out. In `replay` seed 24 that was a parent which
+  had yet to replay its split and merge. It then lacked the merge's right half, and was copied again for nothing.
 - A full disk first erased remnants at any offer. They now wait the same minute as starved replicas.
 
 ## Cost

@@ -310,17 +310,22 @@ public final class CopyReceiver {
                 // If it has been removed from its range, asking its leader is how it finds out.
                 other.raft.doubtLeader();
                 clear = false;
-            } else if (Remnants.wouldSpare(other, range.span())) {
-                lifecycle.giveUpFor(range, other);
-                clear = false;
             }
         }
-        Replica existing = replicas.get(range.id());
-        if (existing != null && Remnants.wouldSpare(existing, range.span())) {
-            lifecycle.discard(existing, range);
-            return false;
+        Replica last = clear
+                ? replicas.overlapping(range.span()).stream()
+                        .reduce((_, next) -> next)
+                        .orElse(null)
+                : null;
+        if (last == null || !range.holdsKeys() || !Remnants.wouldSpare(last, range.span())) {
+            return clear;
         }
-        return clear;
+        if (last.id == range.id()) {
+            lifecycle.discard(last, range);
+        } else {
+            lifecycle.giveUpFor(range, last);
+        }
+        return false;
     }
 
     private void begin(int from, CopyOffer offer, RangeState state, Reservation memory) {
