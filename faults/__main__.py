@@ -80,9 +80,6 @@ def run_local(options):
     events = record.Writer(options.dir, "run")
     first_program = options.upgrade_from or options.stillframe
     if options.upgrade_from:
-        # Later releases have all that the test uses, so nothing is excused while they are upgraded.
-        if "0.6.0" in subprocess.check_output([options.upgrade_from, "--version"], text=True):
-            events.add("old_release")
         # A first use builds the program and its cache of classes. Amid the run, that would hold up every backup.
         subprocess.run([options.stillframe, "--version"], check=True, stdout=subprocess.DEVNULL)
     s3.use_test_credentials()

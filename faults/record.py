@@ -31,7 +31,6 @@ jobs      `start`, `end`, and the jobs that `changed` since the last listing.
 window    `client`, `start`, `end`, `write_p99_ms`: five seconds of the load generator.
 flood     `client`, and `answers`: a `count` and the `longest` wait for each outcome.
 clock     `wall_offset`: the recorder's wall clock less its monotonic one.
-upgraded  `time`: every node runs the new build, in a run that began with the event `old_release`.
 timed     Nodes and clients had cores of their own, so times are judged.
 restorable            `start`, `end`, the timestamp `now` before them, and the continuous backup's [from, to] `periods`.
                       `backups` are the timestamps of its backups.

@@ -169,7 +169,10 @@ class Trial:
         self.new("import", self.folder / "rows.csv")
         self.new("backup", "create", *self.by_hand, "--incremental")
         self.new.offline("backup", "merge", *self.by_hand)
+        self.new.offline("backup", "pin", *self.by_hand, "--id", self.backups(self.by_hand)[0]["id"])
         self.new("user", "set", "ann", "--read", "account/")
+        for setting in self.new("config", "list")["settings"]:
+            self.use_unless_refused("config", "set", setting["name"], "--", setting["value"])
         node = self.cluster.nodes[1]
         node.stop()
         shutil.rmtree(node.folder)
@@ -216,6 +219,12 @@ class Trial:
         since = max(self.teller.acknowledged.copy().values())
         wait_until("a later backup", lambda: self.newest(self.scheduled) > since, PATIENCE_SECONDS)
         self.restore(self.program, self.scheduled, self.newest(self.scheduled))
+
+    def use_unless_refused(self, *words: object) -> None:
+        try:
+            self.new.discard(*words[:2], *self.new.cluster_options(), *words[2:])
+        except Failed as refusal:
+            require("upgrade finalize" in str(refusal), f"no such failure as: {refusal}")
 
     def restore(self, program: Path, collection: list, as_of: int) -> None:
         folder = Path(tempfile.mkdtemp(prefix="restored-", dir=self.folder))

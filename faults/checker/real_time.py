@@ -10,7 +10,7 @@ Release 0.6.0 promised that only for each key. A request that it may have served
 
 import collections
 import heapq
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 from faults.checker.findings import Findings, Promise
 from faults.checker.ledger import Ledger
@@ -20,12 +20,12 @@ from faults.checker.operations import Claim, Operation, Outcome
 Seen = dict[str, int]
 
 
-def check(operations: Sequence[Operation], ledger: Ledger, has_one_order: Callable[[Operation], bool],
-          retention_seconds: float, findings: Findings) -> list[tuple[float, int]]:
+def check(operations: Sequence[Operation], ledger: Ledger, retention_seconds: float,
+          findings: Findings) -> list[tuple[float, int]]:
     """Returns when each request ended, and the newest version that it wrote or saw."""
     order = _Order(operations, ledger, retention_seconds, findings)
     for operation in operations:
-        order.place(operation, has_one_order(operation))
+        order.place(operation)
     return order.shown
 
 
@@ -44,7 +44,7 @@ class _Order:
         self._pipeline: tuple[int, float] | None = None
         self._pipeline_floors: Seen = {}
 
-    def place(self, operation: Operation, has_one_order: bool) -> None:
+    def place(self, operation: Operation) -> None:
         self._advance_to(operation)
         keys = self._keys_of(operation)
         if not keys or not self._fits_its_timestamp(operation):
@@ -54,7 +54,7 @@ class _Order:
         self._judge_by_own_keys(operation, keys, seen)
         if seen is not None and operation in self._ledger.placed:
             self._expect_above_floor(Promise.CAUSE, operation, self._ledger.placed[operation] > self._floor)
-        elif seen is not None and has_one_order:
+        elif seen is not None:
             floor = self._floor
             seen = self._reach(operation, keys, floor)
             self._expect_above_floor(Promise.ONE_ORDER, operation, seen is not None)

@@ -3,19 +3,13 @@
 import collections
 import math
 import statistics
-from collections.abc import Callable
 
 from faults.checker import (attribution, availability, backups, exports, healing, latency, money, operations, overload,
                             probes, real_time, recovery, timestamps)
 from faults.checker.findings import ALWAYS_TESTED, ONLY_WITH_CONTINUOUS, Findings, Promise
 from faults.checker.ledger import Ledger
-from faults.record import BACKED_UP_PREFIXES, JAVA_CLIENT
 
 EXAMPLES_SHOWN = 5
-# From the start of the last new node until every node knows that the upgrade is over.
-UPGRADE_NEWS_SECONDS = 30
-# What 0.6.0 answers to SET and to SF.TXN with PX, and what a new node does until the upgrade is over.
-LIFETIME_REFUSALS = ("ERR keys do not expire", "ERR syntax error", "ERR a write can have an expiry")
 
 
 class Verdict:
@@ -36,7 +30,7 @@ class Verdict:
 
         self._ledger = ledger = Ledger(attribution.place_writes(self._requests, by_type["backup"], findings), findings)
         retention_seconds = min((event["seconds"] for event in by_type["retention"]), default=math.inf)
-        shown = real_time.check(self._requests, ledger, _served_by_this_release(by_type), retention_seconds, findings)
+        shown = real_time.check(self._requests, ledger, retention_seconds, findings)
         timestamps.check(self._requests, by_type["backup"], ledger, shown, findings)
         for backup in by_type["backup"]:
             backups.check_backup(backup, ledger, findings)
@@ -45,8 +39,7 @@ class Verdict:
         for restore in by_type["restore"]:
             backups.check_restore(restore, ledger, findings)
         money.check(self._requests, by_type, findings)
-        self.impacts = availability.check(_without_early_transactions(self._requests, by_type), by_type["fault"],
-                                          findings)
+        self.impacts = availability.check(self._requests, by_type["fault"], findings)
         availability.check_failures(by_type["failure"], by_type["fault"], by_type["clock"], retention_seconds,
                                     findings)
         timestamps.check_expiry(self._requests, retention_seconds, findings)
@@ -112,39 +105,6 @@ class Verdict:
                 state += f"; median {statistics.median(figures):.4g}, worst {max(figures):.4g}"
             yield f"{promise.value}: {state}"
             yield from (f"    {example}" for example in broken[:EXAMPLES_SHOWN])
-
-
-def _without_early_transactions(requests: list[operations.Operation],
-                                events: dict[str, list]) -> list[operations.Operation]:
-    """Writes across groups, IFATLEAST and lifetimes are rightly refused until an upgrade is over."""
-    is_due = _served_by_this_release(events, UPGRADE_NEWS_SECONDS)
-    upgrades = {fault["nodes"][0]: fault["end"] for fault in events["fault"] if fault["kind"] == "upgrade"}
-    return [request for request in requests if is_due(request) or not _is_refused_as_too_new(request, upgrades)]
-
-
-def _is_refused_as_too_new(request: operations.Operation, upgrades: dict[str, float]) -> bool:
-    error = request.error or ""
-    if error == "ERR syntax error" and request.start > upgrades.get(request.node, math.inf):
-        return False
-    if "CROSSGROUP" in error:
-        return request.watch is not None or len(_groups_in(request.command)) > 1
-    if request.lifetimes and error.startswith(LIFETIME_REFUSALS):
-        return True
-    return "IFATLEAST" in request.command and error == "ERR syntax error"
-
-
-def _groups_in(words: list | str) -> set[str]:
-    if isinstance(words, list):
-        return set().union(*map(_groups_in, words))
-    return {words.partition("}")[0]} if words.startswith(BACKED_UP_PREFIXES) else set()
-
-
-def _served_by_this_release(events: dict[str, list], for_seconds: float = 0) -> Callable[[operations.Operation], bool]:
-    """In a run that begins on an older release, the Java client stays on it."""
-    if not events["old_release"]:
-        return lambda _: True
-    upgraded = min((event["time"] for event in events["upgraded"]), default=math.inf)
-    return lambda request: request.start > upgraded + for_seconds and request.node != JAVA_CLIENT
 
 
 def _counts(counter):

@@ -242,7 +242,6 @@ class Injector:
         self.restart(victims)
         if all(node.program == self._new_program for node in self._cluster.nodes):
             self._cluster.cli.program = str(self._new_program)
-            self._record.add("upgraded", time=time.monotonic())
 
     def storm(self, victims):
         """Short freezes and kills that overlap, so that they strike during elections and recovery."""

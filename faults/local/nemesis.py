@@ -5,11 +5,12 @@ import random
 import time
 
 from faults.local import destinations
+from faults.local.cluster import HEAL_SECONDS
 from faults.local.injector import Injector
 from faults.record import AFTER_RESTART_SECONDS
 from faults.recorder.drills import DRILLS
 from faults.recorder.settings import Settings
-from harness.waits import Failed
+from harness.waits import Failed, persist
 
 FAULTS = ["kill", "kill-coordinator", "kill-all", "freeze", "restart", "storm", "empty-disk", "copied-disk",
           "rolled-back-disk", "damaged-log", "damaged-table", "torn-tail", "drain", "lose-node",
@@ -72,8 +73,7 @@ class Nemesis:
     def _require_upgrade(self) -> None:
         if old := [node.folder.name for node in self._old_nodes()]:
             raise Failed(f"the run ended before {old} were upgraded: give it more --seconds")
-        if waits := [warning for warning in self._cluster.status()["warnings"] if "the upgrade waits" in warning]:
-            raise Failed(f"every node runs the new build, but {waits[0]}")
+        persist(lambda: self._cluster.cli("upgrade", "finalize"), HEAL_SECONDS)
 
     def _inject(self, kind, victims):
         start = time.monotonic()

@@ -2,7 +2,6 @@ import itertools
 import random
 
 from faults.checker.findings import Promise
-from faults.record import JAVA_CLIENT
 from faults.tests.history import GROUP_A, GROUP_B, A, B, HistoryTest
 
 
@@ -82,20 +81,6 @@ class OneOrderTest(HistoryTest):
         self.send(f"GET {A}", "1")
         self.send("SF.NOW", "9")
         self.assert_breaks(Promise.NOW)
-
-    def test_an_upgrade_owes_it_from_the_last_node_on_and_not_to_the_old_client(self):
-        self.add("old_release")
-        self.send(f"SF.PUT {B} 2", "20")
-        self.send(f"GET {A}", None)
-        self.add("upgraded", time=35)
-        self.send(f"SF.GET {A}", None, node=JAVA_CLIENT)
-        self.assert_too_late_to_miss_it()
-
-    def test_an_old_release_still_owes_each_key_an_order(self):
-        self.add("old_release")
-        self.send(f"GET {A}", "1")
-        self.send(f"GET {A}", None)
-        self.assert_breaks(Promise.LINEARIZABLE)
 
 
 class AgainstASearchTest(HistoryTest):

@@ -49,41 +49,7 @@ class BankTest(HistoryTest):
         self.changes((A, 1, "100"), (A, 5, "70"), (B, 6, "30"))
         self.assert_breaks(Promise.ATOMIC)
 
-    def test_a_refusal_is_right_only_until_the_upgrade_has_ended(self):
+    def test_no_fault_excuses_a_refusal_of_its_keys(self):
         self.fault("kill", 900, 901)
         self.pay(30, error="CROSSGROUP")
-        self.assert_breaks(Promise.NO_ERRORS)
-        self.add("old_release")
-        self.add("upgraded", time=25)
-        self.assert_allowed()
-        self.pay(31, error="CROSSGROUP", start=90, end=91)
-        self.assert_breaks(Promise.NO_ERRORS)
-
-    def test_the_new_condition_may_be_unknown_only_until_then(self):
-        self.fault("kill", 900, 901)
-        self.add("old_release")
-        self.add("upgraded", time=25)
-        self.pay(30, error="ERR syntax error")
-        self.assert_allowed()
-        self.pay(31, error="ERR syntax error", start=90, end=91)
-        self.assert_breaks(Promise.NO_ERRORS)
-
-    def test_a_node_that_has_been_upgraded_knows_the_new_condition(self):
-        self.add("old_release")
-        self.add("fault", kind="upgrade", nodes=["new"], start=10, end=11, tolerated=True)
-        self.pay(30, error="ERR syntax error", node="old", start=90, end=91)
-        self.assert_allowed()
-        self.pay(31, error="ERR syntax error", node="new", start=90, end=91)
-        self.assert_breaks(Promise.NO_ERRORS)
-
-    def test_a_write_within_one_group_is_never_refused_as_crossing_groups(self):
-        self.fault("kill", 900, 901)
-        self.add("old_release")
-        self.send("MSET {ft01}a 1 {ft01}b 2", None, error="CROSSGROUP")
-        self.assert_breaks(Promise.NO_ERRORS)
-
-    def test_an_upgrade_excuses_no_other_error(self):
-        self.fault("kill", 900, 901)
-        self.add("old_release")
-        self.pay(30, error="ERR value is not an integer")
         self.assert_breaks(Promise.NO_ERRORS)

@@ -1,6 +1,6 @@
 # Clients and nodes of 0.6.0 keep their wrong answers
 
-**Open** for the multi-get.
+**Fixed** in 0.8.0, which [refuses](../a-way-back.md#dropping-060-and-070) the nodes, clients and command lines of 0.6.0 and 0.7.0.
 
 **Found by** testers of 0.6.0 and of the upgrade from it, on real processes. An upgrade ends each of these.
 
@@ -11,4 +11,4 @@
 | Such a node compares no running hash | No. It computes none, and may share its ranges only with others like it |
 | A client's [multi-get brings back a deleted key](multi-get-brings-back-a-deleted-key.md) | Perhaps. Its second round is an ordinary read of the past, and gets a true answer. But if every replica knew a GC threshold before any used it, that read would be refused. We had no time to try that |
 
-The first three could be ended only by refusing 0.6.0, and then no cluster could be upgraded under traffic.
+The first three could be ended only by refusing 0.6.0, and then no cluster could be upgraded under traffic. A cluster now goes through 0.7.1 for that.
