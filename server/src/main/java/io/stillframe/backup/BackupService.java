@@ -34,7 +34,6 @@ import io.stillframe.backup.work.Worker;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Feature;
 import io.stillframe.environment.NodeMemory.Share;
-import io.stillframe.environment.Release;
 import io.stillframe.governor.Governor;
 import io.stillframe.governor.Urgency;
 import io.stillframe.meta.Cluster;
@@ -91,13 +90,11 @@ public final class BackupService implements AutoCloseable {
                 new CollectionThreads(
                         loop, () -> environment.newBackgroundWorkers("backup-transfer", TRANSFER_THREADS)),
                 destinations,
-                keys,
-                () -> cluster.hasReached(Release.V0_7_0));
+                keys);
         Archives coordinating = new Archives(
                 new CollectionThreads(loop, () -> environment.newWorkers("backup-coordinator", COORDINATOR_THREADS)),
                 destinations,
-                keys,
-                () -> cluster.hasReached(Release.V0_7_0));
+                keys);
         admission = new Admission(
                 loop,
                 environment.newBackgroundWorkers("export", PAGE_THREADS),
@@ -139,8 +136,7 @@ public final class BackupService implements AutoCloseable {
                 new Archives(
                         new CollectionThreads(loop, () -> environment.newWorkers("backup-look", 1)),
                         destinations,
-                        keys,
-                        () -> cluster.hasReached(Release.V0_7_0)));
+                        keys));
         cluster.whenLeading(leader -> {
             Term term = new Term(
                     cluster, leader, coordinating, sender, ranges::now, ranges::isClockSet, environment.newRandom());

@@ -8,6 +8,9 @@ import io.stillframe.protocol.StillframeException;
  * its release is finalized, so that any node can go back until then.
  */
 public enum Feature {
+    /** Off only in a cluster that has come straight from an older release, until each of its nodes has run this one. */
+    NO_OLDER_NODES(Release.V0_7_1, "counting on every node to run 0.7.1 or later"),
+
     EXPIRY_ROUNDS(Release.V0_8_0, "deleting the expired keys of a standby whose time is behind its source's"),
 
     HISTORY_LEDGER(Release.V0_8_0, "the ledger of breaks in history"),

@@ -67,7 +67,7 @@ public final class Roster {
         return settings;
     }
 
-    /** See {@link Cluster#hasReached}. */
+    /** Whether the cluster has reached that step of {@code Release}. */
     public boolean hasReached(int wanted) {
         return release >= wanted;
     }

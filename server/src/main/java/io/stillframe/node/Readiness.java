@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.agent.Agent;
@@ -127,7 +128,7 @@ final class Readiness {
 
     /** Completes with the obstacle, or with nothing. */
     private CompletableFuture<List<String>> ask(int peer, boolean silent) {
-        if (links.isRefusedBy(peer) && !agent.hasReached(Release.V0_7_1)) {
+        if (links.isRefusedBy(peer) && !agent.has(Feature.NO_OLDER_NODES)) {
             return CompletableFuture.completedFuture(
                     List.of("node " + peer + " to run this release, since " + Release.STEP_SKIPPED));
         }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
-import io.stillframe.meta.Cluster;
 import io.stillframe.meta.UpgradeCalls.FinalizeUpgrade;
 import io.stillframe.meta.UpgradeCalls.HoldUpgrade;
 import io.stillframe.meta.UpgradeCalls.NodeRelease;
@@ -85,9 +85,10 @@ class UpgradeTest {
     void noFeatureIsOnWhileANodeThatWentBackAtTheLastMomentRunsThePreviousRelease() {
         upgradeAll();
         TestNode leaving = follower();
-        Cluster leader = cluster.result(leader().node.cluster());
-        CompletableFuture<UpgradeStatus> answer = cluster.send(leader(), new FinalizeUpgrade());
-        cluster.simulator.await("the fence", Duration.ofSeconds(10), () -> leader.hasReached(Release.FENCE));
+        cluster.moveAway(leaving, Duration.ofMillis(20));
+        TestNode leader = leader();
+        CompletableFuture<UpgradeStatus> answer = cluster.send(leader, new FinalizeUpgrade());
+        cluster.simulator.await("the fence", Duration.ofSeconds(10), () -> !canGoBack(leader));
         assertThat(leaving).matches(UpgradeTest::canGoBack);
 
         restart(leaving, Release.PREVIOUS);
@@ -176,7 +177,7 @@ class UpgradeTest {
         }
         for (TestNode node : cluster.nodes) {
             node.start();
-            node.node.cluster().thenAccept(seen -> seen.whenLeading(_ -> known.add(seen.hasReached(Release.CURRENT))));
+            node.node.cluster().thenAccept(seen -> seen.whenLeading(_ -> known.add(seen.has(Feature.HISTORY_LEDGER))));
         }
         cluster.awaitServing();
 
@@ -242,7 +243,7 @@ class UpgradeTest {
     }
 
     private boolean hasFeatures(TestNode node) {
-        return cluster.result(node.node.cluster()).hasReached(Release.CURRENT);
+        return cluster.result(node.node.cluster()).has(Feature.HISTORY_LEDGER);
     }
 
     private static boolean canGoBack(TestNode node) {

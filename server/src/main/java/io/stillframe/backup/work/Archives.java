@@ -8,16 +8,12 @@ import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Opens collections, always on a worker. The key is read there and goes no further. */
 public record Archives(
-        CollectionThreads threads,
-        Function<String, Destination> destinations,
-        Function<String, EncryptionKey> keys,
-        BooleanSupplier upgraded) {
+        CollectionThreads threads, Function<String, Destination> destinations, Function<String, EncryptionKey> keys) {
     public Loop loop() {
         return threads.loop();
     }
@@ -55,7 +51,7 @@ public record Archives(
 
     private Archive openNow(Location location) {
         EncryptionKey key = location.keyFile() == null ? null : readKey(location.keyFile());
-        return new Archive(destinations.apply(location.uri()), key, upgraded);
+        return new Archive(destinations.apply(location.uri()), key);
     }
 
     /** Call it on a worker. */

@@ -1,6 +1,6 @@
 package io.stillframe.meta.time;
 
-import io.stillframe.environment.Release;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
@@ -133,7 +133,7 @@ public final class Timekeeper {
         nextTurnNanos = cluster.loop().nanoTime();
         unmeasuredNanos = nextTurnNanos;
         savedTime = disk.savedTime();
-        oldTimesEnd = foundingRelease >= Release.V0_7_1 ? Long.valueOf(0) : disk.savedOldTimesEnd();
+        oldTimesEnd = foundingRelease >= Feature.NO_OLDER_NODES.release() ? Long.valueOf(0) : disk.savedOldTimesEnd();
         company = new Company(cluster, roster, timelines);
         cluster.handle(TimeCalls.SurveyTime.class, Role.NODE, this::answerSurvey);
         answer(TimeCalls.JoinDraft.class, call -> ok(timelines.joinDraft(call.draft(), call.startTime())));
@@ -253,7 +253,7 @@ public final class Timekeeper {
 
     /** No node runs 0.7.0 any more, and none was further ahead of cluster time than twice the widest bounds. */
     private void noteEndOfOldTimes(Standing standing) {
-        if (oldTimesEnd != null || !cluster.hasReached(Release.V0_7_1) || !standing.measured()) {
+        if (oldTimesEnd != null || !cluster.has(Feature.NO_OLDER_NODES) || !standing.measured()) {
             return;
         }
         long present = timelines.clock().present();

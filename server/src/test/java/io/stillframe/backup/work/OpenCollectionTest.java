@@ -31,8 +31,7 @@ class OpenCollectionTest {
                     return null;
                 });
         OpenCollection collection = new OpenCollection(
-                new Archives(threads, _ -> destination, KeySource.FILES::read, () -> true),
-                Location.parse("/backups", null));
+                new Archives(threads, _ -> destination, KeySource.FILES::read), Location.parse("/backups", null));
         collection.run(_ -> {});
         runNewestTasksFirst();
 

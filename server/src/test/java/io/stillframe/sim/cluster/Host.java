@@ -1,6 +1,7 @@
 package io.stillframe.sim.cluster;
 
 import io.stillframe.client.ClientOptions;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.Release;
 import io.stillframe.gateway.SimGateway;
@@ -141,7 +142,7 @@ final class Host implements NodeConfig.Listener {
     }
 
     boolean isGateOpen() {
-        return process.isAlive() && cluster.isDone() && cluster.resultNow().hasReached(Release.CURRENT);
+        return process.isAlive() && cluster.isDone() && cluster.resultNow().has(Feature.HISTORY_LEDGER);
     }
 
     /** Does what the comparison of replicas does to one that differs. */
