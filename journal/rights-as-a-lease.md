@@ -9,6 +9,28 @@ voters. Followers [confirm](confirmed-reads.md) each answer, so a lease rests on
 
 A node starts without a lease. Each request reads the clock, since after a pause requests can run before any timer.
 
+A withdrawal is answered once every node has it, or has lost its lease. The leader counts a silent node's 15 s from the last answer that it can have had: to its own report, through
+any voter, or from an earlier leader. So a node that has long been dead delays nothing. Nor does a new user, who has no rights to lose.
+
+## A pause that the clock misses
+
+We had reasoned that only asking the metadata group for every request would do. But the node needs to hear only the *time*, and nearly every request already hears from another node.
+So the lease also ends 15 s after the cluster time of the leader's answer.
+
+| Request | What hears the time | Check |
+|---|---|---|
+| A read at the range's leader | [Its confirmation](heard-stamps.md) | The rights are looked up again before the answer, as before |
+| A write at the range's leader | The same question, before the stamp | The attempt carries the lease's end in memory. Past it, the client is redirected, and its retry is admitted anew |
+| A read through a gateway | The clock in the frame of the leader's answer | As for the first |
+| A write through a gateway | The leader's stamp | The lease's end becomes the write's deadline. A false condition is checked like a read |
+| A command of an admin user | The node asks the metadata leader, while it syncs the audit log | The rights are then current |
+
+| Other way | Why not |
+|---|---|
+| Send the lease's end with each request, and have the follower check it | New fields in requests and in appends, which would wait for a final upgrade. A follower would need a way to refuse one entry |
+| A deadline for Java's writes too | `EXPIRED` leaves a receipt, so a sound user's write would fail for good where cluster time jumps, as after an outage |
+| Lower an attempt's expiry at the leader | Receipts go by the expiry, so a retry could be applied twice |
+
 ## Why users wait for the metadata group
 
 Three nodes of five hear nothing from the other two, which are a majority of the metadata group. Those may be dead, or may be revoking a user.

@@ -39,9 +39,6 @@ class Change:
     def allows(self, request: Request) -> bool:
         return request.key.startswith(tuple(self.write if request.writes else self.read + self.write))
 
-    def binds_from(self, node: str) -> float:
-        return self.end + (LEASE_SECONDS if node in self.unconfirmed else 0)
-
 
 @dataclasses.dataclass
 class Record:
@@ -63,7 +60,7 @@ def _of_rights(record: Record) -> Iterator[str]:
     for request in record.requests:
         changes = [Change(request.user, "", [], [], -math.inf, -math.inf, []),
                    *(change for change in record.changes if change.user == request.user)]
-        ends = [change.binds_from(request.node) for change in changes[1:]] + [math.inf]
+        ends = [change.end for change in changes[1:]] + [math.inf]
         possible = {change.allows(request) for change, end in zip(changes, ends)
                     if change.start <= request.end and request.start <= end}
         if request.outcome == SERVED and True not in possible:

@@ -3,14 +3,14 @@
 import copy
 from collections.abc import Callable
 
-from faults.users.judge import FORBIDDEN, LEASE_SECONDS, SERVED, Record, Request, violations
+from faults.users.judge import FORBIDDEN, SERVED, Record, Request, violations
 
 
 def _serve_after_revocation(record: Record, confirmed: bool) -> None:
     change = next(change for change in record.changes
                   if change.action == "RevokeUser" and bool(change.unconfirmed) != confirmed)
     served = next(request for request in record.requests if request.user == change.user and request.outcome == SERVED)
-    node, time = (served.node, change.end) if confirmed else (change.unconfirmed[0], change.end + LEASE_SECONDS)
+    node, time = served.node if confirmed else change.unconfirmed[0], change.end
     record.requests.append(Request(change.user, node, False, served.key, time + 0.01, time + 0.02, SERVED))
 
 

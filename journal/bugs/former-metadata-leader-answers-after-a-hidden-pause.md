@@ -19,7 +19,4 @@ That alone did not mend the rights. The former leader is a voter too, and passed
 
 **Cost.** An answer that commits nothing, as to a report, takes one or two round trips to the nearest follower. Concurrent calls share them. It was not measured with many nodes.
 
-## What stays open
-
-A node whose *own* clock misses a pause serves named users for what was left of its 15 s, unless it hears from the leader. Until a message arrives it is in just the state
-of a node that never paused, so only asking the metadata group for every request would do. `UsersTest.aNodeWhoseOwnClockMissedAPauseRefusesARevokedUser` is expected to fail.
+A node whose *own* clock missed a pause [had a bug of its own](withdrawn-rights-outlast-the-command.md).

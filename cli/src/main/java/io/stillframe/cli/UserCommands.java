@@ -30,8 +30,8 @@ final class UserCommands extends Helpful {
             List<Integer> unconfirmed = cluster().call(call).unconfirmedNodes();
             answer(new Changed(name, unconfirmed), () -> done);
             if (!unconfirmed.isEmpty()) {
-                note("Nodes " + unconfirmed + " have not confirmed this. Within " + UserCalls.RIGHTS_LEASE.toSeconds()
-                        + " s they learn of it, or stop serving named users. Stop any of them that runs 0.7.0.");
+                note("Nodes " + unconfirmed
+                        + " have not confirmed this. They do not serve this user until they learn of it.");
             }
         }
     }

@@ -69,6 +69,7 @@ public final class RpcConnection {
     private int nodeId = RangeDescriptor.NO_NODE;
     private boolean ticking;
     private long lastId;
+    private final Self self;
     private final HeardClock sharedClock;
 
     /** This node's readings alone. Cluster time can lose an outage in which all nodes rebooted, so others prove nothing. */
@@ -84,6 +85,7 @@ public final class RpcConnection {
 
     RpcConnection(Network network, Loop loop, Self self, ClusterCheck check, String address, HeardClock sharedClock) {
         this.check = check;
+        this.self = self;
         this.sharedClock = sharedClock;
         clock = new HeardClock(loop);
         this.address = address;
@@ -246,6 +248,7 @@ public final class RpcConnection {
     private void hear(long reading) {
         clock.hear(reading);
         sharedClock.hear(reading);
+        self.onTimeHeard(reading);
     }
 
     /** Returns who waits for the answer. A reading below what was reckoned before asking shows that the clock went back. */

@@ -44,6 +44,9 @@ public interface Self {
         return false;
     }
 
+    /** Takes note of another node's time, before the answer that brought it is passed on. */
+    default void onTimeHeard(long time) {}
+
     /** By how much that time has been set back, in all. */
     default long lostNanos() {
         return 0;

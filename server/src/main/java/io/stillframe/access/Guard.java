@@ -6,7 +6,6 @@ import io.stillframe.net.Tls;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ public final class Guard {
     private final AuditLog log;
     private final boolean hasCertificates;
     private volatile @Nullable Map<String, Rights> users;
-    private volatile BooleanSupplier lease = () -> true;
+    private volatile Warrant warrant = () -> true;
 
     public Guard(AuditLog log, boolean hasCertificates) {
         this.log = log;
@@ -40,8 +39,12 @@ public final class Guard {
     }
 
     /** Named users are served only while this holds. Any thread asks it, for each request. */
-    public void serveUsersWhile(BooleanSupplier rightsAreCurrent) {
-        lease = rightsAreCurrent;
+    public void serveUsersWhile(Warrant held) {
+        warrant = held;
+    }
+
+    Warrant warrant() {
+        return warrant;
     }
 
     public Pass passFor(Bearer bearer, String address) {
@@ -67,7 +70,7 @@ public final class Guard {
     }
 
     void requireCurrentRights() {
-        if (!lease.getAsBoolean()) {
+        if (!warrant.isHeld()) {
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE,
                     "the node has had no word of the metadata leader for too long, so it cannot tell whether the user still has its rights");

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class Pass {
     private static final Logger LOG = LoggerFactory.getLogger(Pass.class);
     private static final String WRITE = "Write";
+    private static final String OUTLASTED =
+            "the write was not applied, since it came too long after the node had made sure of the user's rights";
 
     private final Guard guard;
     private final Bearer bearer;
@@ -89,9 +91,15 @@ public final class Pass {
         CompletableFuture<Response> madeUp = blindsOf(user).answerInstead(request, now);
         if (madeUp != null) {
             madeUp.thenAccept(reply);
-        } else {
-            node.accept(request, response -> reply.accept(screen(user, request, response)));
+            return;
         }
+        Request bounded = request;
+        if (request instanceof Request.Attempt attempt) {
+            // The warrant may have been renewed, with other rights, since the write was admitted.
+            long end = guard.warrant().end();
+            bounded = attempt.permittedUntil(mayWrite(attempt.write()) ? end : 0);
+        }
+        node.accept(bounded, response -> reply.accept(screen(user, request, response)));
     }
 
     /** Answers a call, for which the caller needs at least this role, on the node with this id. Call it on the executor, on which the handler then runs too. */
@@ -108,8 +116,14 @@ public final class Pass {
         if (least == Role.ADMIN && !AuditEvent.isRoutine(action)) {
             return logged(AuditEvent.start(who, address, action, call), executor, handler);
         }
-        if (!(bearer instanceof NamedUser user) || least == Role.ADMIN) {
+        if (!(bearer instanceof NamedUser user)) {
             return handler.get();
+        }
+        if (least == Role.ADMIN) {
+            return handler.get().thenApply(reply -> {
+                requireRole(Role.ADMIN, action);
+                return reply;
+            });
         }
         Function<Rights, @Nullable String> objection =
                 rights -> least == Role.READ || rights.writable().isAll()
@@ -134,9 +148,28 @@ public final class Pass {
         return read(call.getClass().getSimpleName(), rights -> rights.objectionTo(call), reading);
     }
 
-    /** The same for a write. Its outcome is told even if the user has been revoked meanwhile. */
-    public <T> CompletableFuture<T> writeFor(Write write, Supplier<CompletableFuture<T>> writing) {
-        return run(WRITE, rights -> rights.objectionTo(write), writing);
+    /** The same for a write. It gets the warrant's end as its deadline. Once applied it is answered, whatever the rights are then. */
+    public CompletableFuture<Response.Written> writeFor(
+            Write write, Function<Write, CompletableFuture<Response.Written>> writing) {
+        if (!(bearer instanceof NamedUser user)) {
+            return writing.apply(write);
+        }
+        long end = guard.warrant().end();
+        Function<Rights, @Nullable String> objection = rights -> rights.objectionTo(write);
+        return run(WRITE, objection, () -> writing.apply(end < write.deadline() ? write.withDeadline(end) : write))
+                .whenComplete((written, _) -> {
+                    if (written != null && !written.applied()) {
+                        require(user, WRITE, objection);
+                    }
+                })
+                .exceptionallyCompose(failure -> end < write.deadline() && Futures.codeOf(failure) == ErrorCode.EXPIRED
+                        ? Futures.failed(ErrorCode.UNAVAILABLE, OUTLASTED)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Fails as {@link #writeFor} would, for lack of rights. */
+    public CompletableFuture<Void> requireRightTo(Write write) {
+        return run(WRITE, rights -> rights.objectionTo(write), CompletableFuture::allOf);
     }
 
     /** Whether {@link #writeFor} would find the user's rights enough just now. Nothing is logged. */
@@ -167,18 +200,22 @@ public final class Pass {
                 : work.get());
     }
 
-    /** Nothing but a revocation is done before its start has been saved. */
+    /** Nothing but a revocation is done before its start has been saved. A user's rights are looked up anew meanwhile. */
     private CompletableFuture<?> logged(AuditEvent start, Executor executor, Supplier<CompletableFuture<?>> handler) {
         CompletableFuture<Void> saved = guard.log().save(start);
-        CompletableFuture<Object> done = saved.handleAsync(
-                        (_, unsaved) -> {
-                            if (unsaved != null) {
-                                requireRevocation(start, Futures.messageOf(unsaved));
+        CompletableFuture<?> renewed =
+                bearer instanceof NamedUser ? guard.warrant().renew() : CompletableFuture.allOf();
+        CompletableFuture<Void> ready = CompletableFuture.allOf(saved, renewed);
+        CompletableFuture<Object> done = ready.handleAsync(
+                        (_, _) -> {
+                            if (saved.isCompletedExceptionally()) {
+                                requireRevocation(start, Futures.messageOf(saved.exceptionNow()));
                             }
+                            renewed.join();
                             requireRole(Role.ADMIN, start.action());
                             return handler.get().thenApply(Object.class::cast);
                         },
-                        saved.isDone() ? Runnable::run : executor)
+                        ready.isDone() ? Runnable::run : executor)
                 .thenCompose(Function.identity());
         return done.handle((_, failure) -> guard.log().save(start.ended(failure)))
                 .thenCompose(ending -> saved.isCompletedExceptionally() ? saved : ending)

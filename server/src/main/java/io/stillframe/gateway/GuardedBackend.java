@@ -37,7 +37,7 @@ record GuardedBackend(Backend store, Pass pass) implements Backend {
 
     @Override
     public CompletableFuture<Response.Written> write(Write write) {
-        return pass.writeFor(write, () -> store.write(write));
+        return pass.writeFor(write, store::write);
     }
 
     @Override
@@ -47,7 +47,7 @@ record GuardedBackend(Backend store, Pass pass) implements Backend {
 
     @Override
     public CompletableFuture<Void> requireRightTo(Write write) {
-        return pass.writeFor(write, CompletableFuture::allOf);
+        return pass.requireRightTo(write);
     }
 
     @Override

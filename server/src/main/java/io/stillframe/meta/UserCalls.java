@@ -32,7 +32,7 @@ public final class UserCalls {
         }
     }
 
-    /** The change is durable, and in force on all nodes but these. They stop serving the old rights within {@link #RIGHTS_LEASE}. */
+    /** The change is durable, and in force on all nodes but these. They serve no right that it withdrew, since their leases on it are over. */
     public record UserChanged(List<Integer> unconfirmedNodes) {}
 
     public record ListUsers() implements Call<Users> {}

@@ -13,6 +13,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Join;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
+import io.stillframe.meta.agent.RightsLease;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -67,6 +68,7 @@ public final class Node implements Self, OwnNode {
     private final CompletableFuture<Enrolment> enrolment;
     private final CompletableFuture<Services> services = new CompletableFuture<>();
     private final CompletableFuture<Void> serving = new CompletableFuture<>();
+    private volatile @Nullable RightsLease rights;
     private volatile @Nullable Identity identity;
     private volatile @Nullable Removal removal;
     private volatile @Nullable Replicas replicas;
@@ -234,6 +236,14 @@ public final class Node implements Self, OwnNode {
     }
 
     @Override
+    public void onTimeHeard(long time) {
+        RightsLease lease = rights;
+        if (lease != null) {
+            lease.onTimeHeard(time);
+        }
+    }
+
+    @Override
     public long lostNanos() {
         Ranges ranges = ranges();
         return ranges == null ? 0 : ranges.timelines().clock().lostNanos();
@@ -373,7 +383,8 @@ public final class Node implements Self, OwnNode {
                 open.links(),
                 () -> started.diskUse().full(),
                 open.identity().replicasToCreate());
-        guard.serveUsersWhile(started.agent()::hasCurrentRights);
+        rights = started.agent().rights();
+        guard.serveUsersWhile(rights);
         cuts.start(
                 started.agent(),
                 open.roster(),

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,9 +148,10 @@ class PassTest {
     @Test
     void aWriteCannotTestOtherKeys() {
         Write write = new Write(List.of(), List.of(Step.delete(OWN)), false);
-        Supplier<CompletableFuture<Boolean>> applied = () -> completedFuture(true);
+        Response.Written written = new Response.Written(1, true, List.of());
+        Function<Write, CompletableFuture<Response.Written>> applied = _ -> completedFuture(written);
 
-        assertThat(pass.writeFor(write, applied)).isCompletedWithValue(true);
+        assertThat(pass.writeFor(write, applied)).isCompletedWithValue(written);
         assertForbidden(pass.writeFor(write.withConditions(List.of(new Condition.AtLeast(OTHER, 1))), applied));
         assertForbidden(pass.writeFor(write.withScans(List.of(new Scanned(Span.ALL, 1))), applied));
     }

@@ -265,7 +265,7 @@ class SequencerTest {
         /** That of a named user who may write every key. */
         Pipeline(Backend backend, BooleanSupplier rightsAreCurrent) {
             letWrite(true);
-            guard.serveUsersWhile(rightsAreCurrent);
+            guard.serveUsersWhile(rightsAreCurrent::getAsBoolean);
             GatewayState gateway = new GatewayState(GatewayLimits.defaults(), guard, RequestWatcher.NONE);
             session = new RedisSession(gateway, new Bearer.NamedUser("ann"), "test");
             scheduler = new Sequencer(new GuardedBackend(backend, session.pass()));

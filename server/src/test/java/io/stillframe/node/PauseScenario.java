@@ -71,7 +71,8 @@ public final class PauseScenario {
         }
         if (simulator.chance(0.3)) {
             simulator.count("unfinished upgrades");
-            simulator.pick(cluster.nodes).release = Release.V0_7_1;
+            // Only a founder can be older than the others.
+            simulator.pick(cluster.nodes.subList(0, 3)).release = Release.V0_7_1;
         }
         cluster.nodes.forEach(TestNode::start);
         cluster.runFor(Duration.ofSeconds(1));

@@ -180,9 +180,8 @@ public final class RightsScenario {
     private void noteEnds(UserChanged changed) {
         simulator.log(() -> "the user keeps " + kept + "; unconfirmed: " + changed.unconfirmedNodes());
         for (TestNode node : cluster.nodes) {
-            long graceNanos = changed.unconfirmedNodes().contains(node.id()) ? BOUND.toNanos() : 0;
             for (Key key : KEYS.subList(0, KEYS.size() - kept.size())) {
-                noteEnd(node, key, graceNanos);
+                noteEnd(node, key, 0);
             }
         }
     }

@@ -1,10 +1,12 @@
 package io.stillframe.node;
 
+import io.stillframe.access.Guard;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.Release;
 import io.stillframe.environment.ServerNetwork;
+import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
@@ -36,6 +38,7 @@ final class TestNode implements NodeConfig.Listener {
 
     List<String> join;
     Node node;
+    Guard guard;
     String stopReason;
 
     /** How long a removed node goes on answering while it closes. */
@@ -87,7 +90,8 @@ final class TestNode implements NodeConfig.Listener {
 
     void startOn(NodeDisk mounted) {
         process = machine.start();
-        node = Node.start(new NodeConfig(
+        guard = Guard.withoutLog();
+        NodeConfig config = new NodeConfig(
                 withKnobs(network == null ? process : withNetwork(process, network.apply(process.network()))),
                 mounted,
                 address,
@@ -98,7 +102,8 @@ final class TestNode implements NodeConfig.Listener {
                 _ -> destination,
                 this,
                 singleNode,
-                release));
+                release);
+        node = Node.start(config, guard, new Node.Watcher(_ -> {}, _ -> {}, RequestWatcher.NONE));
     }
 
     private Environment withKnobs(Environment environment) {

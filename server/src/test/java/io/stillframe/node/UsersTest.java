@@ -16,6 +16,7 @@ import io.stillframe.meta.UserCalls;
 import io.stillframe.meta.UserCalls.ListUsers;
 import io.stillframe.meta.UserCalls.RevokeUser;
 import io.stillframe.meta.UserCalls.SetUser;
+import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -89,6 +90,26 @@ class UsersTest {
     }
 
     @Test
+    void neitherANewUserNorARevocationBesideALongDeadNodeWaitsForALease() {
+        TestNode dead = cluster.nodes.stream()
+                .filter(node -> node.id() != cluster.status().metaLeader())
+                .findFirst()
+                .orElseThrow();
+        dead.kill();
+        assertThat(timeOf(SET_ANN)).isLessThan(Duration.ofSeconds(5));
+
+        cluster.runFor(UserCalls.RIGHTS_LEASE);
+
+        assertThat(timeOf(new RevokeUser("ann"))).isLessThan(Duration.ofSeconds(1));
+    }
+
+    private Duration timeOf(Call<UserCalls.UserChanged> command) {
+        long startNanos = cluster.simulator.nowNanos();
+        assertThat(cluster.call(command).unconfirmedNodes()).hasSize(1);
+        return Duration.ofNanos(cluster.simulator.nowNanos() - startNanos);
+    }
+
+    @Test
     void aRepairFromANodeThatMissedARevocationServesTheUserOnlyOnceItIsSetAgain() {
         letNodesRecogniseAnn();
         cluster.call(SET_ANN);
@@ -125,7 +146,7 @@ class UsersTest {
         assertThat(ask(others(holders).getFirst(), new RevokeUser("ann")).unconfirmedNodes())
                 .hasSize(2);
 
-        cluster.runFor(UserCalls.RIGHTS_LEASE);
+        holders.forEach(node -> assertThat(admitsAnn(node)).isFalse());
         assertAnnGets(ErrorCode.UNAVAILABLE, holders);
 
         holders.forEach(TestNode::kill);
@@ -258,16 +279,15 @@ class UsersTest {
         assertAnnGets(ErrorCode.UNAVAILABLE, holders);
     }
 
+    /** Until then it may send a redirect, but serves nothing; see {@link RightsAfterAPauseTest}. */
     @Test
-    void aNodeWhoseOwnClockMissedAPauseRefusesARevokedUser() {
+    void aNodeWhoseOwnClockMissedAPauseRefusesARevokedUserOnceAnyPeerHasToldItTheTime() {
         TestNode former = revokeAnnInAHiddenPauseOfTheLeader(leaveAnnsRangeToTwoOfFive());
 
-        boolean admitted = admitsAnn(former);
+        cluster.runFor(Duration.ofMillis(200));
+        assertThat(admitsAnn(former)).isFalse();
         cluster.runFor(UserCalls.RIGHTS_LEASE);
         assertThat(admitsAnn(former)).isFalse();
-        KnownIssue.expectedToFail(
-                "admitted on waking",
-                () -> assertThat(admitted).as("admitted on waking").isFalse());
     }
 
     /** Returns the former leader as it wakes. It reaches only the holders, and they only it. */

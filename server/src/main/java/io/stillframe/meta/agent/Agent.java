@@ -89,8 +89,13 @@ public final class Agent implements Cluster, AutoCloseable {
         link = new LeaderLink(this, roster, () -> leader, config.random());
         reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
         upgradeDesk = new UpgradeDesk(this, config, reporter::reportNow);
-        rightsLease =
-                new RightsLease(this, roster, link, config.host(), heard -> changeRoster(() -> roster.update(heard)));
+        rightsLease = new RightsLease(
+                this,
+                roster,
+                link,
+                config.host(),
+                ranges.timelines().clock(),
+                heard -> changeRoster(() -> roster.update(heard)));
         time = new ClusterTime(this, roster::nodes);
         timekeeper = new Timekeeper(
                 this,
@@ -176,9 +181,8 @@ public final class Agent implements Cluster, AutoCloseable {
         call(to, new Internal.Introduce(member), INTRODUCTION_TIMEOUT);
     }
 
-    /** See {@link RightsLease}. Any thread may call this. */
-    public boolean hasCurrentRights() {
-        return rightsLease.isHeld();
+    public RightsLease rights() {
+        return rightsLease;
     }
 
     public boolean hasLeader() {
@@ -478,7 +482,7 @@ public final class Agent implements Cluster, AutoCloseable {
         ranges.observe(news.clock());
         config.store().raiseGcThreshold(news.gcThreshold());
         changeRoster(() -> roster.update(news.view()));
-        rightsLease.renewFrom(askedNanos);
+        rightsLease.renewFrom(askedNanos, news.clock());
         if (!news.view().metaVoters().contains(nodeId())) {
             survey = new RangeSurvey();
         }

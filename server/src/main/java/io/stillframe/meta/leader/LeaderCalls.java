@@ -59,7 +59,7 @@ public final class LeaderCalls {
         this.founding = founding;
         this.ranges = ranges;
         this.directory = leader.catalog.directory();
-        this.users = new UserCommands(leader, this::nudgeAll);
+        this.users = new UserCommands(cluster.loop(), leader, this::nudgeAll);
         this.claims = new AddressClaims(leader.members, caller);
     }
 

@@ -150,18 +150,18 @@ final class WritePath {
 
         @Override
         final boolean tryAt(Replica replica) {
+            boolean leads = replica.proposer() != null && replica.view().serves(key) && clock.mayStampWrites();
+            // This comes first, since the stamper goes by the clock too.
+            if (leads && !stampLines.of(replica).allow(replica, round)) {
+                awaitTime(replica);
+                return true;
+            }
             if (!stamper.accepts(replica)) {
                 abandon();
                 return true;
             }
-            if (replica.proposer() == null || !replica.view().serves(key) || !clock.mayStampWrites()) {
-                return false;
-            }
-            if (!stampLines.of(replica).allow(replica, round)) {
-                awaitTime(replica);
-                return true;
-            }
-            return clock.stamp() >= notBefore
+            return leads
+                    && clock.stamp() >= notBefore
                     && hasDiskRoom(replica)
                     && !lacksRoomToQueue(replica.heldKeys())
                     && tryLog(replica);

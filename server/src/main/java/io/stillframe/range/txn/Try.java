@@ -300,6 +300,7 @@ final class Try implements Proposal.Stamper {
     @Override
     public boolean accepts(Replica proposer) {
         return proposer == decider
+                && coordinator.clock.stamp() <= transaction.attempt.permittedUntil()
                 && proposer.raft.term() == began.term()
                 && proposer.shape().generation() == began.shape().generation();
     }
