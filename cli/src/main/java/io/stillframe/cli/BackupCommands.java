@@ -270,7 +270,6 @@ final class BackupCommands extends Helpful {
         @Override
         void run() {
             if (collection.keyFile() == null) {
-                // Here too, since a metadata leader of 0.6.0 would give a plain collection a key.
                 throw new Failure(Ownership.NO_FIRST_KEY + ".");
             }
             String path = requireNonNull(next).place();

@@ -128,6 +128,14 @@ class CommandsTest {
     }
 
     @Test
+    void aNewClustersUpgradeIsFinal() {
+        assertThat(cli.json("upgrade", "status").get("can_go_back").asBoolean(true))
+                .isFalse();
+        assertThat(cli.json("upgrade", "finalize").get("finalized").asBoolean()).isTrue();
+        assertThat(cli.run("upgrade", "hold").err()).contains("no upgrade to hold");
+    }
+
+    @Test
     void aDeadAddressIsSkippedAndNoLiveOneIsAnError() throws IOException {
         String dead = "127.0.0.1:" + LocalPorts.freeBasePort(1);
         assertThat(cli.json("status", "--addr", dead + "," + cluster.address(1)).get("nodes"))

@@ -66,7 +66,7 @@ public final class Validation {
         return checkTotal(bytes);
     }
 
-    /** Only clients check this. For those of 0.6.0, a watch since 0 asks about the retained history, as their manual says. */
+    /** Only clients check this.  */
     public static void checkWatches(Write write) {
         for (Condition condition : write.conditions()) {
             if (condition instanceof Condition.UnchangedSince(Key key, long since) && since <= 0) {

@@ -34,7 +34,6 @@ public record User(
         return revoked || suspended != null;
     }
 
-    /** Version 0.7.0 takes the result for a user without rights. */
     public User suspend() {
         return isShutOut() ? this : new User(List.of(), List.of(), false, false, this);
     }

@@ -89,7 +89,7 @@ final class Enrolment {
     }
 
     /**
-     * A node's answer. Release 0.6.0 knows no claims.
+     * A node's answer.
      *
      * @param claiming whether it is about to form a cluster, or is saving the one that it is in
      * @param claimants the nodes that have been about to form one with it

@@ -22,7 +22,7 @@ public interface RepairPort {
      * @param voters by the newest entry of its log
      * @param mayLead whether it has data that is not known to differ from the other replicas'
      * @param sound whether it can also read all of that
-     * @param stalled whether it applies nothing more. Release 0.7.0 does not say
+     * @param stalled whether it applies nothing more
      * @param busy whether it leads, or has yet to apply committed entries
      * @param admitted whether it takes part. After a restart, that needs the word of a majority
      * @param sealedAt it has every version up to this timestamp

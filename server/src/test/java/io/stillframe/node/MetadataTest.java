@@ -92,7 +92,7 @@ class MetadataTest {
         cluster.withId(leader).freeze(Duration.ofMinutes(10));
 
         Admin.RangeList split = cluster.result(
-                cluster.send(cluster.withId(leader % 3 + 1), new Admin.SplitRanges(List.of(Key.of("m")))));
+                cluster.command(cluster.withId(leader % 3 + 1), new Admin.SplitRanges(List.of(Key.of("m")))));
 
         assertThat(split.ranges()).extracting(Admin.RangeInfo::start).containsExactly(Key.of("m"));
     }

@@ -102,10 +102,8 @@ final class Company {
         /** A node that is bound by a new timeline has begun to wait for this one to stop. One that is behind may start it too low. */
         private void hear(int node, Surveyed answer) {
             Leases leases = answer.leases();
-            if (leases == null) {
-                // It runs release 0.6.0, beside which nobody relies on this rule.
-                succeed();
-            } else if (timelines.standing().knowsAllOf(answer.survey().standing())
+            if (leases != null
+                    && timelines.standing().knowsAllOf(answer.survey().standing())
                     && answer.survey().highest() > startTime - ClusterClock.WIDTH_MAX.toNanos()) {
                 add(node, leases);
             }

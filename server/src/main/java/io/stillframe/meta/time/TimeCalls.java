@@ -22,7 +22,7 @@ final class TimeCalls {
      *
      * @param highestNodeId lets the caller see whether it has left out a node that it does not know of
      * @param sure see {@link TimeSurvey#isSure}; null from version 0.5.0 and before
-     * @param leases only if asked for company; null from version 0.6.0 and before
+     * @param leases only if asked for company
      * @param oldTimesEnd see {@link TimeSurvey#oldTimesEnd}; null until the upgrade to 0.7.1 has ended
      */
     record Surveyed(

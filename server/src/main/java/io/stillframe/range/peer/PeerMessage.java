@@ -73,7 +73,7 @@ public sealed interface PeerMessage {
     /** Tells the left range that the right one is not frozen at this generation, and never will be. */
     record Thawed(long rangeId, long rightId, long rightGeneration) implements ForRange {}
 
-    /** Compares replicas' running hashes. It is sent only once every node runs 0.7.0 or later. */
+    /** Compares replicas' running hashes.  */
     sealed interface OfHash extends ForRange {}
 
     /** Asks the leader for a round of questions. */
@@ -145,7 +145,7 @@ public sealed interface PeerMessage {
     }
 
     /**
-     * The next bytes of a segment's file. It is sent only once the cluster is upgraded.
+     * The next bytes of a segment's file.
      *
      * @param finished with the file's last part, what the store is to adopt of it
      */

@@ -70,7 +70,6 @@ final class RaftCodec {
         };
     }
 
-    /** Only a cluster that is wholly upgraded has alibis. */
     private static void writeVote(ByteWriter out, VoteReply reply) {
         Alibi alibi = reply.alibi();
         out.writeByte(alibi == null ? 6 : 10).writeByte(reply.ballot().ordinal());

@@ -14,7 +14,7 @@ public final class FenceToken {
 
     /**
      * Of the time before a cluster without a gate was filled from another's backups. It is never raised: lifting it shuts
-     * clients out of all earlier times. Version 0.7.0 would not apply it so.
+     * clients out of all earlier times.
      */
     public static final long SUCCESSION = GATE - 2;
 

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /** Keeps removed nodes out, and knows when each peer was last let in. Any thread may use it. */
 public final class Bans {
 
-    /** What a removed node is told, and no other: a node of 0.7.0 stops for good at these very words. */
+    /** What a removed node is told, and no other, since these very words make a node ask whether it has been removed. */
     public static final String REFUSAL = "the calling node has been removed from the cluster";
 
     /** Whether this node deals with a calling node and, if not, which of the two has been removed. */

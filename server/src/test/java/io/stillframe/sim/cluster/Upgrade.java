@@ -53,8 +53,7 @@ final class Upgrade {
             return;
         }
         terminal.send(new UpgradeCalls.FinalizeUpgrade())
-                .thenAccept(status -> simulator.count(
-                        status.finalized() ? "upgrades finalized amid faults" : "finalizations that wait for a node"));
+                .thenAccept(_ -> simulator.count("upgrades finalized amid faults"));
         if (simulator.chance(0.5)) {
             simulator.after(simulator.random().nextLong(RACE.toNanos()), this::takeOneBack);
         }
