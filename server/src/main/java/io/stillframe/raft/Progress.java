@@ -94,7 +94,8 @@ final class Progress {
         }
         boolean current = switch (mode) {
             case PROBING -> reply.previousIndex() == next - 1;
-            case STREAMING -> reply.previousIndex() > match;
+            case STREAMING ->
+                reply.previousIndex() > match || (reply.previousIndex() == match && reply.hint() == match);
             case COPYING -> false;
         };
         if (current) {

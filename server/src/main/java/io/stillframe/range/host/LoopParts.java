@@ -209,7 +209,9 @@ final class LoopParts implements Replica.Events {
         confirmations = new Confirmations(
                 services.loops().any().strand(),
                 shared.outbox,
-                services.shared().clock());
+                services.shared().clock(),
+                node.environment()::steadyNanos,
+                liveness);
         inbox = new Inbox(
                 services,
                 replicas,
