@@ -34,10 +34,8 @@ public final class Leadership {
     /** A member can be alive and yet take no entries, as when its disk is full. Only the lack of commits shows that. */
     private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
 
-    private static final long TENTATIVE_NANOS_MAX = Duration.ofMillis(500).toNanos();
-
     private final Raft raft;
-    private final TailedLog log;
+    private final RaftLog log;
     private final RaftHost host;
     private final Promises promises;
     private final long term;
@@ -59,7 +57,7 @@ public final class Leadership {
     private @Nullable Handover handover;
     private int failedHandovers;
 
-    Leadership(Raft raft, TailedLog log, RaftHost host, Promises promises) {
+    Leadership(Raft raft, RaftLog log, RaftHost host, Promises promises) {
         this.raft = raft;
         this.log = log;
         this.host = host;
@@ -316,9 +314,6 @@ public final class Leadership {
 
     private void onAppended(Progress member, Appended reply) {
         member.onAppended(reply, host.nanoTime());
-        if (raft.members().isVoter(member.node)) {
-            log.saveThrough(reply.match());
-        }
         member.sure |= reply.epoch() == member.epoch && showsEndOfDoubt(reply);
         // The member may have heard more from an earlier leader, and may need that much before it can take any entry.
         // The lease shows that it was not a later leader, whose log could differ from this one.
@@ -338,7 +333,7 @@ public final class Leadership {
         for (Progress member : others) {
             replicator.replicate(member, isBehind(member) && majorityKeepsUp());
         }
-        long index = log.savedIndex();
+        long index = log.lastIndex();
         if (index > syncRequestedIndex) {
             syncRequestedIndex = index;
             host.whenDurable(() -> onDurable(index));
@@ -418,11 +413,6 @@ public final class Leadership {
     boolean tick() {
         long now = host.nanoTime();
         if (!host.hasData() && (hasPassedLogOn() || now - startNanos > host.valueOf(NO_LEASE))) {
-            raft.resign();
-            return true;
-        }
-        if (log.oldestAgeNanos(host.steadyNanos()) > TENTATIVE_NANOS_MAX) {
-            // Its stamp may be too low. No other entry can take its place in this term.
             raft.resign();
             return true;
         }

@@ -94,8 +94,7 @@ final class Progress {
         }
         boolean current = switch (mode) {
             case PROBING -> reply.previousIndex() == next - 1;
-            case STREAMING ->
-                reply.previousIndex() > match || (reply.previousIndex() == match && reply.hint() == match);
+            case STREAMING -> reply.previousIndex() > match;
             case COPYING -> false;
         };
         if (current) {

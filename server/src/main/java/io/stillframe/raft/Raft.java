@@ -32,7 +32,7 @@ public final class Raft {
     /** No vote is counted later than this after it was asked for, so a node can outwait those that it has forgotten. */
     public static final Duration CAMPAIGN_MAX = Duration.ofSeconds(2);
 
-    private final TailedLog log;
+    private final RaftLog log;
     private final RaftHost host;
     private final Promises promises;
     private final StickyLeader stickyLeader;
@@ -48,8 +48,8 @@ public final class Raft {
     private long urgentIndex;
 
     /** If the host has data, the log must hold the applied entry, at least as its base. */
-    public Raft(RaftLog given, RaftHost host, Promises promises) {
-        this.log = given instanceof TailedLog tailed ? tailed : new TailedLog(given);
+    public Raft(RaftLog log, RaftHost host, Promises promises) {
+        this.log = log;
         this.host = host;
         this.promises = promises;
         this.stickyLeader = new StickyLeader(host, promises);
@@ -211,10 +211,6 @@ public final class Raft {
         if (epoch == Promises.NO_EPOCH) {
             host.wake();
         }
-        if (append.deadline() == Append.MISSED && append.previousIndex() <= log.lastIndex()) {
-            host.send(from, new Rejected(log.term(), epoch, append.previousIndex(), append.previousIndex()));
-            return;
-        }
         host.sendWhenDurable(from, host.hasData() ? accept(append, epoch) : new NeedsCopy(log.term(), epoch));
     }
 
@@ -293,9 +289,6 @@ public final class Raft {
         boolean changed = leader != node;
         leader = node;
         leadership = null;
-        if (log.dropTail()) {
-            members = latestMembers();
-        }
         elections.endCampaign();
         if (changed) {
             host.onLeadershipChanged();
@@ -336,7 +329,6 @@ public final class Raft {
     void commitThrough(long index) {
         if (index > commit) {
             check(index <= log.lastIndex(), "only logged entries are committed");
-            log.saveThrough(index);
             if (commit < urgentIndex) {
                 log.saveCommit(index);
             }

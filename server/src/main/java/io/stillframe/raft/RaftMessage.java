@@ -8,19 +8,8 @@ public sealed interface RaftMessage {
     long term();
 
     /** Entries that follow {@code previousIndex}. With none, it probes the follower and tells it the commit index. */
-    record Append(long term, long previousIndex, long previousTerm, long commit, List<Entry> entries, long deadline)
-            implements RaftMessage {
-        /** The deadline of one that has arrived after its own; see {@link TailedLog}. */
-        public static final long MISSED = 0;
-
-        public Append(long term, long previousIndex, long previousTerm, long commit, List<Entry> entries) {
-            this(term, previousIndex, previousTerm, commit, entries, TailedLog.NO_DEADLINE);
-        }
-
-        public Append withDeadline(long other) {
-            return new Append(term, previousIndex, previousTerm, commit, entries, other);
-        }
-    }
+    record Append(long term, long previousIndex, long previousTerm, long commit, List<Entry> entries)
+            implements RaftMessage {}
 
     /** A follower's answer to an {@link Append}. */
     sealed interface AppendReply extends RaftMessage {

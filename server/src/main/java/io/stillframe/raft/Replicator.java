@@ -20,14 +20,14 @@ final class Replicator {
     private static final int ENTRY_BYTES_GUESS = 256;
 
     private final Raft raft;
-    private final TailedLog log;
+    private final RaftLog log;
     private final RaftHost host;
     private final Promises promises;
     private final long term;
     private final long firstIndex;
     private final Runnable wake;
 
-    Replicator(Raft raft, TailedLog log, RaftHost host, Promises promises) {
+    Replicator(Raft raft, RaftLog log, RaftHost host, Promises promises) {
         this.raft = raft;
         this.log = log;
         this.host = host;
@@ -148,15 +148,7 @@ final class Replicator {
             member.waitingSinceNanos = host.nanoTime();
         }
         long previous = Math.max(member.next - 1, log.baseIndex());
-        host.send(
-                member.node,
-                new Append(
-                        term,
-                        previous,
-                        log.termAt(previous),
-                        raft.commit(),
-                        entries,
-                        log.hasTail() ? log.deadlineOf(entries, host.steadyNanos()) : TailedLog.NO_DEADLINE));
+        host.send(member.node, new Append(term, previous, log.termAt(previous), raft.commit(), entries));
         for (Entry entry : entries) {
             member.onSent(entry);
         }

@@ -3,10 +3,8 @@ package io.stillframe.range.host;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Leadership;
 import io.stillframe.raft.RaftMessage;
-import io.stillframe.raft.TailedLog;
 import io.stillframe.range.apply.Applier;
 import io.stillframe.range.apply.LogRoom;
-import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.compare.Comparisons;
 import io.stillframe.range.copy.CopyReceiver;
 import io.stillframe.range.copy.CopySender;
@@ -45,7 +43,6 @@ final class Inbox {
     private final PerLoop<RangeLoop> loops;
     private final ReplicaTable replicas;
     private final Wal wal;
-    private final ClusterClock clock;
     private final ReplicaScheduler scheduler;
     private final Messenger messenger;
     private final Liveness liveness;
@@ -83,7 +80,6 @@ final class Inbox {
         this.nodesLoop = services.node().loop();
         this.loops = services.loops();
         this.replicas = replicas;
-        this.clock = services.shared().clock();
         this.wal = services.shared().wal();
         this.scheduler = services.scheduler();
         this.messenger = services.messenger();
@@ -105,8 +101,7 @@ final class Inbox {
     }
 
     /** Any thread. A frame that only replicates is divided among the range loops, as its sender might have divided it. */
-    void deliver(PeerFrame arrived) {
-        PeerFrame frame = judged(arrived);
+    void deliver(PeerFrame frame) {
         if (frame.messages().size() == 1 && frame.messages().getFirst() instanceof PeerMessage.OfConfirmation) {
             loops.any().strand().execute(() -> onConfirmation(frame));
             return;
@@ -126,23 +121,6 @@ final class Inbox {
                 loop.strand().execute(() -> onShare(frame.with(share)));
             }
         }
-    }
-
-    /** This comes before any queue of this node's, whose wait would make sound entries look late. */
-    private PeerFrame judged(PeerFrame frame) {
-        List<PeerMessage> messages = frame.messages();
-        long latest = 0;
-        for (int i = 0; i < messages.size(); i++) {
-            if (messages.get(i) instanceof ForRaft(long range, RaftMessage.Append append)
-                    && append.deadline() != TailedLog.NO_DEADLINE) {
-                latest = latest == 0 ? clock.measuredLatest() : latest;
-                if (latest > append.deadline()) {
-                    messages = messages == frame.messages() ? new ArrayList<>(messages) : messages;
-                    messages.set(i, new ForRaft(range, append.withDeadline(RaftMessage.Append.MISSED)));
-                }
-            }
-        }
-        return messages == frame.messages() ? frame : frame.with(messages);
     }
 
     private static boolean replicates(PeerMessage message) {

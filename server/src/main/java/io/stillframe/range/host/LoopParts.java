@@ -209,9 +209,7 @@ final class LoopParts implements Replica.Events {
         confirmations = new Confirmations(
                 services.loops().any().strand(),
                 shared.outbox,
-                services.shared().clock(),
-                node.environment()::steadyNanos,
-                liveness);
+                services.shared().clock());
         inbox = new Inbox(
                 services,
                 replicas,

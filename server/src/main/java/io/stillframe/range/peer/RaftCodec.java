@@ -16,7 +16,6 @@ import io.stillframe.raft.RaftMessage.TakeOver;
 import io.stillframe.raft.RaftMessage.VoteReply;
 import io.stillframe.raft.RaftMessage.VoteRequest;
 import io.stillframe.raft.RaftMessage.Weight;
-import io.stillframe.raft.TailedLog;
 
 /** The binary form of Raft messages. */
 final class RaftCodec {
@@ -30,12 +29,7 @@ final class RaftCodec {
         out.writeVarint(message.term());
         switch (message) {
             case Append append -> {
-                if (append.deadline() == TailedLog.NO_DEADLINE) {
-                    out.writeByte(1);
-                } else {
-                    out.writeByte(11).writeLong(append.deadline());
-                }
-                out.writeVarint(append.previousIndex()).writeVarint(append.previousTerm());
+                out.writeByte(1).writeVarint(append.previousIndex()).writeVarint(append.previousTerm());
                 out.writeVarint(append.commit()).writeList(append.entries(), RaftCodec::writeEntry);
             }
             case Appended reply -> {
@@ -61,8 +55,8 @@ final class RaftCodec {
     static RaftMessage read(ByteReader in) {
         long term = in.readVarint();
         return switch (in.readByte()) {
-            case 1 -> readAppend(term, TailedLog.NO_DEADLINE, in);
-            case 11 -> readAppend(term, in.readLong(), in);
+            case 1 ->
+                new Append(term, in.readVarint(), in.readVarint(), in.readVarint(), in.readList(RaftCodec::readEntry));
             case 2 -> new Appended(term, in.readLong(), in.readVarint(), in.readVarint(), in.readVarint());
             case 3 -> new Rejected(term, in.readLong(), in.readVarint(), in.readVarint());
             case 4 -> new NeedsCopy(term, in.readLong());
@@ -74,11 +68,6 @@ final class RaftCodec {
             case 10 -> new VoteReply(term, in.readEnum(BALLOTS), in.readBoolean(), in.readEnum(WEIGHTS), readAlibi(in));
             default -> throw ByteReader.malformed("unknown Raft message");
         };
-    }
-
-    private static Append readAppend(long term, long deadline, ByteReader in) {
-        return new Append(
-                term, in.readVarint(), in.readVarint(), in.readVarint(), in.readList(RaftCodec::readEntry), deadline);
     }
 
     private static void writeVote(ByteWriter out, VoteReply reply) {

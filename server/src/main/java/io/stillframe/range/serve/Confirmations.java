@@ -10,14 +10,10 @@ import io.stillframe.range.peer.Peers.Lane;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,22 +37,8 @@ public final class Confirmations {
 
     private static final int UNANSWERED_MAX = 8;
 
-    /** What a tentative stamp allows beyond the least recent delay to a follower. */
-    private static final long MARGIN_NANOS = Long.getLong("stillframe.stamp-margin-micros", 500) * 1000;
-
-    private static final long LEAD_NANOS_MAX = Duration.ofMillis(5).toNanos();
-    private static final int QUESTIONS_KEPT = 256;
-
-    /** When it left, and this node's upper bound then. */
-    private record Question(long round, long steadyNanos, long latest) {}
-
-    /** A follower's upper bound, in answer to a question that left at that reading of the steady clock. */
-    record Told(long round, long askedNanos, long latest) {}
-
-    private final LongSupplier steadyNanos;
     private final Loop loop;
     private final Outbox outbox;
-    private final Promises liveness;
     private final ClusterClock clock;
     private final Intake intake;
     private final Map<Integer, Follower> followers = new ConcurrentHashMap<>();
@@ -66,9 +48,7 @@ public final class Confirmations {
     /** The clock stamps above this already. It spares most requests a write to memory that all threads share. */
     private volatile long heard;
 
-    public Confirmations(Loop loop, Outbox outbox, ClusterClock clock, LongSupplier steadyNanos, Promises liveness) {
-        this.liveness = liveness;
-        this.steadyNanos = steadyNanos;
+    public Confirmations(Loop loop, Outbox outbox, ClusterClock clock) {
         this.clock = clock;
         this.loop = loop;
         this.outbox = outbox;
@@ -95,32 +75,6 @@ public final class Confirmations {
             heard = told;
         }
         return told != ClusterClock.UNKNOWN;
-    }
-
-    /** Any thread. By how much to stamp ahead, so that a follower will find the entry in time; 0 if none would just now. */
-    long leadNanos(ReplicaView view) {
-        Lease lease = view.lease();
-        long lead = lease == null || MARGIN_NANOS == 0
-                ? Long.MAX_VALUE
-                : lease.leastOfMajority(node -> {
-                    Follower follower = followers.get(node);
-                    return follower == null || !liveness.seemsAlive(node) ? Long.MAX_VALUE : follower.leadNanos;
-                });
-        return lead <= LEAD_NANOS_MAX ? lead : 0;
-    }
-
-    /** Any thread. The newest answers of the view's followers. */
-    void forEachTold(ReplicaView view, Consumer<Told> action) {
-        Lease lease = view.lease();
-        if (lease != null) {
-            lease.forEachFollower(node -> {
-                Follower follower = followers.get(node);
-                Told told = follower == null ? null : follower.told;
-                if (told != null) {
-                    action.accept(told);
-                }
-            });
-        }
     }
 
     /** Any thread. */
@@ -218,10 +172,6 @@ public final class Confirmations {
         private final List<Wait> unanswered = new ArrayList<>();
         private volatile PromiseAnswer last = new PromiseAnswer(0, NO_ROUND, Promises.NO_EPOCH, ClusterClock.UNKNOWN);
         private long askedRound = NO_ROUND;
-        private final Deque<Question> asked = new ArrayDeque<>();
-        private volatile @Nullable Told told;
-        private volatile long leadNanos = Long.MAX_VALUE;
-        private long leastGapNanos = LEAD_NANOS_MAX;
         private long askedNanos;
         private int questions;
 
@@ -236,24 +186,10 @@ public final class Confirmations {
 
         void onAnswer(PromiseAnswer answer) {
             if (answer.round() > last.round()) {
-                measure(answer);
                 last = answer;
                 questions = answer.round() >= askedRound ? 0 : questions - 1;
                 unanswered.removeIf(wait -> wait.tryEnd() || wait.round <= answer.round());
                 askIfDue();
-            }
-        }
-
-        /** The least gap creeps up, so that it follows a link that has become slower. */
-        private void measure(PromiseAnswer answer) {
-            while (!asked.isEmpty() && asked.getFirst().round() <= answer.round()) {
-                Question question = asked.removeFirst();
-                if (question.round() == answer.round() && answer.latest() != ClusterClock.UNKNOWN) {
-                    told = new Told(answer.round(), question.steadyNanos(), answer.latest());
-                    long gap = Math.clamp(answer.latest() - question.latest(), 0, 2 * LEAD_NANOS_MAX);
-                    leastGapNanos = Math.min(gap, leastGapNanos + (gap - leastGapNanos) / 16);
-                    leadNanos = gap <= leastGapNanos + MARGIN_NANOS ? leastGapNanos + MARGIN_NANOS : Long.MAX_VALUE;
-                }
             }
         }
 
@@ -272,10 +208,6 @@ public final class Confirmations {
             askedNanos = loop.nanoTime();
             askedRound = nextRound;
             nextRound = askedRound + 1;
-            if (asked.size() == QUESTIONS_KEPT) {
-                asked.removeFirst();
-            }
-            asked.add(new Question(askedRound, steadyNanos.getAsLong(), clock.stamp()));
             outbox.sendNow(node, Lane.HEARTBEAT, new PromiseQuery(askedRound));
         }
 

@@ -2,14 +2,11 @@ package io.stillframe.range.serve;
 
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.raft.Membership;
 import io.stillframe.range.replica.Replica;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Holds one range loop's writes back until followers have told the time since they arrived. Until then the leader's clock
@@ -25,8 +22,6 @@ final class StampLines {
     /** Each in the order of its rounds. */
     private final Map<Replica, List<Batch>> lines = new HashMap<>();
 
-    private final Set<Replica> settling = new HashSet<>();
-
     StampLines(Confirmations confirmations) {
         this.confirmations = confirmations;
     }
@@ -38,37 +33,6 @@ final class StampLines {
         }
         List<Batch> line = lines.get(replica);
         return (line == null || round < line.getFirst().round()) && confirmations.hearTime(replica.view(), round);
-    }
-
-    /** By how much a write that is not allowed yet may be stamped ahead, and so be sent at once; or 0. */
-    long leadNanos(Replica replica) {
-        Membership members = replica.raft.members();
-        // A follower's own judgement makes a majority only of three.
-        return lines.containsKey(replica)
-                        || members.voters().size() != 3
-                        || members.all().size() != 3
-                ? 0
-                : confirmations.leadNanos(replica.view());
-    }
-
-    /** Asks the time until the replica's tentative entries may go to its disk. */
-    void settle(Replica replica, long round) {
-        if (settling.add(replica)) {
-            confirmations.awaitTime(
-                    replica.view(),
-                    round,
-                    () -> replica.loop.strand().dispatch(() -> {
-                        settling.remove(replica);
-                        confirmations.forEachTold(replica.view(), told -> {
-                            if (replica.log.onTimeTold(told.round(), told.askedNanos(), told.latest())) {
-                                replica.wake();
-                            }
-                        });
-                        if (replica.log.hasTail() && replica.view().holdsLease()) {
-                            settle(replica, confirmations.round());
-                        }
-                    }));
-        }
     }
 
     /** Places the write again once it may be allowed, or its wait has come to nothing. */

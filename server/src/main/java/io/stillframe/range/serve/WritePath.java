@@ -126,7 +126,6 @@ final class WritePath {
         private final long beganNanos = node.loop().nanoTime();
         private WriteCost cost;
         private boolean mayCostLess;
-        private long leadNanos;
         private long stamp;
 
         PendingWrite(Proposal proposal, Footprint footprint, Consumer<Response> reply) {
@@ -153,9 +152,7 @@ final class WritePath {
         final boolean tryAt(Replica replica) {
             boolean leads = replica.proposer() != null && replica.view().serves(key) && clock.mayStampWrites();
             // This comes first, since the stamper goes by the clock too.
-            boolean isUnheard = leads && !stampLines.of(replica).allow(replica, round);
-            leadNanos = isUnheard && isAttempt ? stampLines.of(replica).leadNanos(replica) : 0;
-            if (isUnheard && leadNanos == 0) {
+            if (leads && !stampLines.of(replica).allow(replica, round)) {
                 awaitTime(replica);
                 return true;
             }
@@ -222,14 +219,7 @@ final class WritePath {
         final void log(Replica replica) {
             replica.countRequest(key);
             disk.promise(cost);
-            replica.propose(
-                    command,
-                    footprint,
-                    leadNanos == 0 ? stamper : least -> stampAhead(replica, least),
-                    outcome -> onOutcome(outcome, commitWaits.of(replica)));
-            if (leadNanos > 0) {
-                stampLines.of(replica).settle(replica, round);
-            }
+            replica.propose(command, footprint, stamper, outcome -> onOutcome(outcome, commitWaits.of(replica)));
             stamp = replica.log.lastTimestamp();
             if (isPrepare) {
                 replica.marks.onPrepared();
@@ -237,11 +227,6 @@ final class WritePath {
             if (reply instanceof WriteTrace trace) {
                 replica.trace(trace);
             }
-        }
-
-        private long stampAhead(Replica replica, long least) {
-            replica.log.holdNext(round, node.environment().steadyNanos());
-            return stamper.applyAsLong(Math.max(least, clock.stamp() + leadNanos));
         }
 
         private void onHeld() {
