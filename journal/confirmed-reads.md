@@ -15,7 +15,7 @@ A lease is a second by the leader's steady clock. A hypervisor can [hide a pause
 A follower that has acknowledged a leader votes for no other until its promise lapses, or that leader lets go. A lapse or a restart ends the epoch for good.
 So if a majority are still in their epochs after a read arrived, nobody had been elected by then. The leader has every write that was acknowledged before the read.
 
-A read notes the number of the next question. Any answer to that or a later one counts for it, so a peer has one question on its way at a time. The store is
+A read notes the number of the next question. Any answer to that or a later one counts for it, so a near peer has one question on its way at a time. The store is
 read afterwards, so a waiting read holds no value.
 
 | Answer | Confirmed |
@@ -28,7 +28,7 @@ read afterwards, so a waiting read holds no value.
 
 ## Cost
 
-- A get waits for one round trip to the quicker follower, or up to two if a question has just left. With replicas in three zones, that crosses a zone.
+- A get waits for one round trip to the quicker follower, or up to two if a question left under 250 µs ago. With replicas in three zones, that crosses a zone.
 - A gateway no longer answers from its own node's cache at once, unless the range has one voter.
 - Under load each pair of nodes that share a range exchange two small frames in each direction for every round trip. The first range loop handles them.
 - A get waits while that loop stalls, on the leader or on both followers.

@@ -1,7 +1,5 @@
 # A pause that no clock counts lets a lease run on
 
-**Open** for the order of stamps, which cannot be fixed.
-
 **Found by** reading, and shown in the simulator.
 
 On real processes of 0.7.0 we stopped each of three nodes twice, and set its clocks back by the pause with `faketime`. None of 48 reads was stale. That proves little:
@@ -20,8 +18,9 @@ pause was hidden is in just the state of one that never paused.
 
 **Cost.** Every read of the newest state takes one or two round trips to the nearest follower.
 
-**The order of stamps cannot,** while both sides of a partition write. Let a client write on one side, and then another client on the other. No message passes between the leaders,
-so each stamp depends only on that side's clocks. With no bound on their rates, either can be the higher. Only asking one common majority for every stamp would do, and that
-stops [the other side](../cluster-clock.md#what-any-cure-must-pay). `WriteOrderTest.aPauseThatNoClockCountsKeepsTheOrder` is expected to fail.
+**The order of stamps** [is mended](../heard-stamps.md) for a pause of any minority of a range, at a round trip for each write. `WriteOrderTest.aLeadersPauseThatNoClockCountsKeepsTheOrder` and the scenario show it.
+
+It cannot be for a whole range, while both sides of a partition write. No message passes between the sides, so each stamp depends only on that side's clocks. Only asking one common majority
+for every stamp would do, and that stops [the other side](../cluster-clock.md#what-any-cure-must-pay). The guarantees state it as an assumption, and `WriteOrderTest.aPauseOfAWholeRangeThatNoClockCountsKeepsTheOrder` is expected to fail.
 
 **Also open.** No seed catches a missing [wait for unsaved time](../one-machine-stays-off.md#tests).
