@@ -2,7 +2,9 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.format.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +34,7 @@ public final class View {
     private final Map<String, BackupSummary> hidden;
     private final Set<String> foundDamaged = new HashSet<>();
     private final Map<String, Boolean> trusted = new HashMap<>();
+    private final Map<BackupSummary, List<Window>> repairWindows = new HashMap<>();
     private DamageNotes.@Nullable Noted noted;
     private @Nullable IncompleteBackups incomplete;
     private Set<String> unlisted = Set.of();
@@ -276,7 +279,20 @@ public final class View {
         List<BackupSummary> all = withConfirmedPast(0);
         List<Period> holes = new ArrayList<>(lostWrites().spoiltAmong(fit.all()));
         holes.addAll(new RestorableTimes(all).coveredBeyond(fit));
+        holes.addAll(LostMoments.among(fit, backup -> repairWindows.computeIfAbsent(backup, this::repairWindowsIn)));
         return new RestorableTimes(all, holes);
+    }
+
+    /** None if the keys cannot tell, or the backup has just gone. */
+    private List<Window> repairWindowsIn(BackupSummary backup) {
+        try {
+            Configuration saved = backup.hasConfiguration() && keys.opens(backup)
+                    ? Configuration.in(inventory.manifests().open(backup), keys.keyOf(backup))
+                    : null;
+            return saved == null ? List.of() : saved.lost();
+        } catch (ArchiveException unreadable) {
+            return List.of();
+        }
     }
 
     private Stream<String> keyWarnings() {

@@ -8,7 +8,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.archive.format.Window;
 import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Set;
@@ -159,6 +164,32 @@ class DamageNotesTest {
                         .as("%d is offered", asOf)
                         .isEqualTo(catchThrowable(() -> archive.state(asOf, null, false)) == null));
         assertThat(archive.verify(null, Runnable::run).gaps()).containsExactly(new Period(120, 200, History.CLUSTER));
+    }
+
+    @Test
+    void norAreThoseInsideARepairsWindowThatOnlyALaterBackupHas() {
+        Configuration repaired = Configuration.NONE.withLost(List.of(new Window(110, 150)));
+        history.backUp(
+                archive,
+                new BackupSpec(
+                        "full",
+                        History.CLUSTER,
+                        Kind.FULL,
+                        0,
+                        100,
+                        List.of(),
+                        Configuration.NONE.withRanges(RangeStarts.NONE)),
+                incremental(100, 120),
+                new BackupSpec("later", History.CLUSTER, Kind.INCREMENTAL, 105, 200, List.of(), repaired));
+
+        List<Period> offered = archive.view().restorable();
+
+        assertThat(offered).hasSize(2);
+        LongStream.range(90, 210)
+                .forEach(asOf -> assertThat(
+                                offered.stream().anyMatch(period -> period.from() <= asOf && asOf <= period.to()))
+                        .as("%d is offered", asOf)
+                        .isEqualTo(catchThrowable(() -> archive.state(asOf, null, false)) == null));
     }
 
     private List<Long> startsOfPeriods() {

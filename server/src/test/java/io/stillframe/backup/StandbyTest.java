@@ -31,12 +31,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class StandbyTest extends ClusterFixture {
     private static final int KEYS = 300;
@@ -179,6 +181,42 @@ class StandbyTest extends ClusterFixture {
         assertStopsBeforeABadIncremental(harm);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void itReachesTheNewestMomentThatSoundBackupsLeadTo(int seed) {
+        Random random = new Random(seed);
+        JobInfo reached = full;
+        boolean leadsOn = true;
+        for (int pause = 0; pause < 2; pause++) {
+            standby.call(new JobCalls.PauseJob(job.job()));
+            List<JobInfo> bad = new ArrayList<>();
+            for (int round = 6 * pause; round < 6 * pause + 6; round++) {
+                boolean isFull = random.nextInt(4) == 0;
+                cluster.write(List.of(key(200 + round)), 9);
+                JobInfo backup = isFull ? cluster.completed(cluster.startFull()) : changeAndBackUp(round);
+                boolean isBad = random.nextInt(4) == 0;
+                leadsOn = !isBad && (leadsOn || isFull);
+                reached = leadsOn ? backup : reached;
+                bad.addAll(isBad ? List.of(backup) : List.of());
+            }
+            for (JobInfo backup : bad) {
+                if (random.nextBoolean()) {
+                    loseAFileOf(backup);
+                } else {
+                    destination.files().get(aFileOf(backup))[5] ^= 1;
+                }
+            }
+            standby.call(new JobCalls.ResumeJob(job.job()));
+            pass(60);
+            assertThat(standby.show(job).asOf()).isEqualTo(reached.asOf());
+        }
+        assertPromotesTo(reached, true);
+    }
+
+    static IntStream seeds() {
+        return IntStream.rangeClosed(1, 4);
+    }
+
     @Test
     void itGoesOnOnceTheBadOneIsMended() {
         standby.call(new JobCalls.PauseJob(job.job()));
@@ -202,10 +240,7 @@ class StandbyTest extends ClusterFixture {
         cluster.write(List.of(key(0), key(KEYS - 1)), 33);
         JobInfo bad = changeAndBackUp(2);
         changeAndBackUp(3);
-        String file = destination.files().keySet().stream()
-                .filter(name -> name.contains(bad.id()) && name.endsWith(".data"))
-                .findFirst()
-                .orElseThrow();
+        String file = aFileOf(bad);
         switch (harm) {
             case MISSING_FILE -> destination.files().remove(file);
             case WRONG_BIT -> destination.files().get(file)[5] ^= 1;
@@ -351,13 +386,14 @@ class StandbyTest extends ClusterFixture {
     }
 
     private void loseAFileOf(JobInfo backup) {
-        destination
-                .files()
-                .keySet()
-                .remove(destination.files().keySet().stream()
-                        .filter(name -> name.contains(backup.id()) && name.endsWith(".data"))
-                        .findFirst()
-                        .orElseThrow());
+        destination.files().remove(aFileOf(backup));
+    }
+
+    private String aFileOf(JobInfo backup) {
+        return destination.files().keySet().stream()
+                .filter(name -> name.contains(backup.id() + "/") && name.endsWith(".data"))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test
