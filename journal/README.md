@@ -32,6 +32,12 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Merged fulls, and their proof](merged-fulls.md) | Fulls that the cluster does not read |
 | [Reading beyond the end of a collection's log](beyond-the-log.md) | Backups that a collection's log does not list |
 | [Ending a merge without deleting](ending-a-merge.md) | Whom a merge serves, and how it ends |
+| [One judge of a collection](one-judge.md) | Standings, purposes, and why evidence is read late |
+| [Tiers, pins and altering a schedule](tiers-and-pins.md) | Years of backups from one schedule |
+| [A way back](idle-rounds.md) | From 700 requests a minute to 45 |
+| [No silent failure](no-silent-failure.md) | Every alert, where its metric is 0 or absent |
+| [Loaded keys open before they are backed up](keys-open-before-their-backup.md) | Which of three promises gives way after a large load |
+| [Backup keys from a command](key-commands.md) | Naming a key by its id, so that no command travels |
 
 ## Restores and recovery
 
@@ -49,6 +55,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Reading a chain from a slow store](chain-reader.md) | Large requests, made early and side by side |
 | [Using a backup without restoring it all](using-backups.md) | Single keys, and restores under another prefix |
 | [One kind of break in history](breaks-in-history.md) | Which moments a feed, a read or a backup may use |
+| [Branches of history, and tags in timestamps](ledger-of-history.md) | Telling another history's timestamps, and the one owner of breaks |
+| [Remnants: keys outlive the replica that had them](remnants.md) | When a node may erase keys |
 
 ## Replication and time
 
@@ -84,6 +92,10 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [A review of the loosened checks](review-of-loosened-checks.md) | Verdicts on checks that had been relaxed |
 | [Do `long-outage` and `remove` catch the bugs that they are for?](faults-for-replay-and-removal.md) | Two faults that have yet to catch an error |
 | [The time that clients are shown](time-after-an-outage.md) | No answer from a guess at the time |
+| [Stamps that a majority has heard](heard-stamps.md) | Why a write asks the time first, and what stamping ahead cost |
+| [Ages in running time](running-time.md) | Leaving outages and jumps out of every age that destroys something |
+| [An outage on probation](outage-on-probation.md) | Serving while only wall clocks tell how long the cluster was off |
+| [A replica has one state, and a hold has an owner](replica-state.md) | What stops a replica applying, and which invariants are checked |
 
 ## Storage
 
@@ -114,6 +126,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [One rule for every move](zone-spread.md) | Keeping a range spread over zones |
 | [Names that stand for several addresses, or for changing ones](names.md) | One name for all nodes, and forming only one cluster |
 | [Operators' calls: permits and receipts](operators-calls.md) | Permits and receipts for commands |
+| [A way back](a-way-back.md) | Finalizing an upgrade, and dropping 0.6.0 and 0.7.0 |
 
 ## Requests, clients and memory
 
@@ -142,6 +155,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Keys that expire](expiry.md) | Deadlines that each reader judges at its own timestamp |
 | [Named users and the audit log](named-users.md) | One check for both ports, and hiding the bounds of ranges |
 | [The cost of a write](cost-of-a-write.md) | Admission by heap and disk |
+| [Transactions that a reconnecting library cuts](cut-transactions.md) | Refusing what a Redis library sends after it reconnects |
+| [Revoked certificates](revoked-certificates.md) | Why an overdue list stops nothing |
 
 ## Measurements
 
@@ -162,6 +177,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Where 0.7.0's extra CPU goes](cpu-of-0.7.0.md) | A regression that is only partly explained |
 | [Version 0.7.0 on separate machines](separate-machines.md) | Frozen zones, restores as nodes are added, and real size |
 | [What the fixes of 0.7.1 cost](cost-of-0.7.1.md) | The fixes, timed against 0.7.0 |
+| [Where the main job's time goes](where-the-time-goes.md) | A backup and a restore on sixty machines, beside their limits |
 
 ## Testing and tools
 
@@ -182,3 +198,4 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Checking the one order](checking-one-order.md) | Two checkers with no excuses |
 | The outside cases on 0.7.0: [backups](release-cases-backups.md), [nodes](release-cases-nodes.md) | Those that failed or missed their triggers, and what replaces them |
 | [The last check of 0.7.0](last-check-of-0.7.0.md) | Each promise against the clients' record |
+| [Pinning what a request costs](request-costs.md) | Counting a request's syncs, frames, thread changes and timers |

@@ -1,7 +1,8 @@
 # Bugs
 
 Each file tells how one bug showed, its cause, its fix and what that cost. They are grouped by the mechanism that had the bug.
-One that is marked open has a row in the [known issues](../../docs/known-issues.md), which are the current list.
+One that is marked open has a row in the [known issues](../../docs/known-issues.md), which are the current list. What is left of one that is
+assumed away is a limit of any such system, and stands among [the assumptions](../../docs/guarantees.md#assumptions).
 
 ## Buckets and shares
 
@@ -13,6 +14,10 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Every local user could read the data and the S3 secret](every-local-user-can-read-data-and-the-s3-secret.md)
 - [A store's proxy and private authority were ignored](proxy-and-private-authority-are-ignored.md)
 - [Rounds without the right to delete exported everything again](rounds-without-the-right-to-delete-export-everything-again.md)
+- [A refused round closed the bucket under other calls](a-refused-round-closed-the-bucket-under-other-calls.md)
+- [Any refusal with status 400 ended the quicker checksum](any-bad-request-ended-the-quicker-checksum.md)
+- [Each opening of a bucket asked for new credentials](each-opening-of-a-bucket-asked-for-credentials.md)
+- [One bad download failed a restore, and could condemn a sound backup](one-bad-download-counts-as-damage.md)
 
 ## Keys and encryption of backups
 
@@ -36,10 +41,11 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Plain files stayed for good in an encrypted collection](plain-round-stays-in-an-encrypted-collection.md)
 - [A recovery failed when its source changed key](restore-fails-when-its-source-changes-key.md)
 - [A standby took its collection's first key too early](standby-takes-the-first-key-too-early.md)
+- [`backup list` offered moments that its key could not open](list-offers-moments-that-its-key-cannot-open.md)
 
 ## Clients that follow a restore
 
-- **Open:** [A client left its healthy cluster for a drill](client-leaves-a-healthy-cluster-for-a-drill.md)
+- **Assumed away:** [A client left its healthy cluster for a drill](client-leaves-a-healthy-cluster-for-a-drill.md)
 - [A restore listener that threw kept its client from following, silently](listener-that-throws-keeps-a-client-from-following.md)
 - [Calls chained in a restore listener went to the lost cluster](listeners-chained-calls-go-to-the-old-cluster.md)
 - [A scan ended early after its client had followed a restore](scan-ends-early-after-following-a-restore.md)
@@ -77,6 +83,10 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A standby opened although another cluster had taken its collection over](standby-is-promoted-after-a-take-over.md)
 - [A standby whose manifests took over 30 s to read never got past them](standby-never-reads-many-manifests.md)
 - [A standby that ran as another user stopped its source's folding and pruning](standby-of-another-user-stops-pruning.md)
+- [A restore started on known damage, and named no time](restore-starts-on-known-damage.md)
+- [A slow standby brought back an expired key](slow-standby-brings-back-an-expired-key.md)
+- [A standby gave up sound incrementals that lay before a bad one](standby-drops-sound-incrementals.md)
+- [Loaded keys waited for a throttled export](loaded-keys-wait-for-a-throttled-export.md)
 
 ## Schedules and continuous backup
 
@@ -114,6 +124,9 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [The proof ignored its rate beside traffic](the-proof-ignores-its-rate-beside-traffic.md)
 - [A warning about folding outlasted its cause](warning-about-folding-outlasts-its-cause.md)
 - [The warning about a replica that differs left out a dropped schedule's rounds](warning-omits-a-dropped-schedule.md)
+- [A hold stopped pruning, and the source did not say so](a-hold-stops-pruning-unannounced.md)
+- [A schedule that never succeeded fired no alert](a-schedule-that-never-succeeds-fires-no-alert.md)
+- [A yearly schedule hid that backups had stopped](a-yearly-schedule-hides-that-backups-stopped.md)
 
 ## Backups and collections
 
@@ -123,7 +136,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A former key skipped the comparison of a merged full](former-key-skips-the-comparison-of-a-merged-full.md)
 - [Verifying one backup erased another one's note of damage](verify-of-one-backup-erases-another-ones-damage-note.md)
 - [An archived input was reported as a damaged merge](archived-input-is-reported-as-a-damaged-merge.md)
-- **Open:** [Pruning trusted a proof that can miss an error](pruning-trusts-a-proof-that-can-miss-an-error.md)
+- [Pruning trusted a proof that can miss an error](pruning-trusts-a-proof-that-can-miss-an-error.md)
 - [Pruning left a held backup to a damaged full](pruning-leaves-a-held-backup-to-a-damaged-full.md)
 - [Pruning cut off a held backup that followed rounds](pruning-cuts-off-a-held-backup-that-followed-rounds.md)
 - [A merge took an older moment than the newest](merge-takes-an-older-moment-than-the-newest.md)
@@ -141,7 +154,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [What `backup verify` found damaged stayed listed as restorable](old-damaged-manifest-stays-listed-as-restorable.md)
 - [A merged full forgets the cluster's splits](merged-full-forgets-the-clusters-splits.md)
 - [A merge of a long chain ran out of memory](merge-of-a-long-chain-runs-out-of-memory.md)
-- **Open:** [A log that lost its end hid the newest backups](lost-end-of-the-log-hides-the-newest-backups.md)
+- **Assumed away:** [A log that lost its end hid the newest backups](lost-end-of-the-log-hides-the-newest-backups.md)
 - [A lifecycle rule that frees nothing ends the warning](lifecycle-rule-that-frees-nothing-ends-the-warning.md)
 - [A legal hold on one backup stops all pruning](legal-hold-on-one-backup-stops-all-pruning.md)
 - [`--keep` deleted the last sound full](keep-deletes-the-last-sound-merged-full.md)
@@ -178,7 +191,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 - **Open:** [A cluster's first user waits at a node that misses the metadata leader](first-user-waits-at-a-node-that-misses-the-leader.md)
 - [A named user's refused reverse scans made permitted calls fail with `TOOLARGE`](refused-reverse-scan-breaks-now.md)
-- **Open:** [A former metadata leader answers after a hidden pause](former-metadata-leader-answers-after-a-hidden-pause.md)
+- [A former metadata leader answers after a hidden pause](former-metadata-leader-answers-after-a-hidden-pause.md)
 - [The audit log misses changes after a crash](audit-log-misses-changes-after-a-crash.md)
 - [A node confirmed a revocation that it had not saved](revocation-is-confirmed-but-not-saved.md)
 - [A connection without TLS was not in the audit log](connection-without-tls-is-not-audited.md)
@@ -187,6 +200,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A line that was cut short spoiled the next event of the audit log](cut-line-spoils-the-next-audit-event.md)
 - [An expired certificate opened new connections](expired-certificate-connects-by-resuming-a-session.md)
 - [With two authorities, `cert create` made pairs that nodes refused](renewal-with-two-authorities-makes-dead-certificates.md)
+- [Withdrawn rights outlast the command](withdrawn-rights-outlast-the-command.md)
 
 ## The Redis protocol
 
@@ -207,6 +221,8 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [Inline commands on many connections killed a node](inline-commands-on-many-connections-kill-a-node.md)
 - [A transaction of `COMMAND`s killed a node](queued-command-replies-fill-the-heap.md)
 - [Some Redis libraries repeat increments, and run `EXEC` without its `WATCH`](redis-libraries-resend-after-a-reconnect.md)
+- [After a refused `SELECT`, a library wrote into database 0](refused-select-lets-writes-into-database-0.md)
+- [A feed made its connection's commands wait for the export throttle](feed-holds-up-its-connection.md)
 
 ## Watches and the order of reads
 
@@ -256,7 +272,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 ## Cluster time
 
-- **Open:** [A time comes again when a start ends an upgrade](time-comes-again-when-a-start-ends-an-upgrade.md)
+- [A time comes again when a start ends an upgrade](time-comes-again-when-a-start-ends-an-upgrade.md)
 - [A scan showed keys that had expired in an outage](scan-shows-keys-that-expired-in-an-outage.md)
 - [A payment landed after `SF.NOW` had passed its deadline](payment-lands-after-now-has-passed-its-deadline.md)
 - ["Now" waits for a range that full disks have stopped](now-waits-for-a-range-that-full-disks-have-stopped.md)
@@ -273,6 +289,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [One slow clock of three set cluster time back](one-slow-clock-sets-cluster-time-back.md)
 - [Two nodes that ended a holdover at once started it again](two-nodes-outlive-a-timeline-at-once.md)
 - [Two wrong clocks of five moved cluster time](two-wrong-clocks-of-five-move-cluster-time.md)
+- [A long outage lost restore points](long-outage-loses-restore-points.md)
 
 ## Old disks and reboots
 
@@ -405,7 +422,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 
 - [A repair revived deleted keys beneath a cancelled load](repair-revives-deleted-keys-beneath-a-cancelled-load.md)
 - [A repair does not list a finished transaction that it cuts](repair-does-not-list-a-finished-transaction-that-it-cuts.md)
-- **Open:** [A returning node deleted the last copy of a lost range's keys](returning-node-deletes-the-last-copy.md)
+- [A returning node deleted the last copy of a lost range's keys](returning-node-deletes-the-last-copy.md)
 - [A retry after a repair and a merge was applied twice](retry-after-a-repair-and-a-merge-applies-twice.md)
 - [A repair of a last node's damaged keys never ended while clients retried them](second-repair-never-ends-under-retries.md)
 - [The listing offered moments that build on lost writes](list-offers-moments-with-lost-writes.md)
@@ -427,7 +444,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A repair did not list transactions that it rolled back](transaction-rolled-back-in-a-healthy-range-is-not-listed.md)
 - [A survivor with a bad block stalls the repair](survivor-with-a-bad-block-stalls-the-repair.md)
 - [A standby kept the writes that a repair had lost](standby-keeps-lost-writes-after-a-repair.md)
-- **Open:** [A slow wall clock ends a repair's window early](slow-wall-clock-ends-the-window-of-loss-early.md)
+- [A slow wall clock ends a repair's window early](slow-wall-clock-ends-the-window-of-loss-early.md)
 - [The repair of a standby is always refused](repair-of-a-standby-is-always-refused.md)
 - [A repair gives a revoked user its rights back](repair-gives-a-revoked-user-its-rights-back.md)
 - [A repair reported a plain failure after it had shut nodes out](repair-fails-plainly-after-its-ban.md)
@@ -440,6 +457,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A feed on nodes that were cut off skipped writes after a repair](feed-on-cut-off-nodes-skips-writes-after-a-repair.md)
 - [A cancelled rollback ran after a repair](cancelled-rollback-runs-after-a-repair.md)
 - [Backups restored half an import after a repair](backups-restore-half-an-import-after-a-repair.md)
+- [`EXEC` committed, and a scan went on, across a repair](reads-and-watches-cross-a-repair.md)
 
 ## Change feeds and breaks in history
 
@@ -447,7 +465,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A feed that waited withheld `resolved`](waiting-feed-withholds-resolved.md)
 - [A transaction whose anchor was down stopped the feeds of other keys](lost-anchor-stops-the-feeds-of-other-keys.md)
 - [A long restore or import gave feeds `TOOOLD`](long-load-gives-feeds-tooold.md)
-- **Open:** [A copy by `SF.SCAN` and a feed keeps expired keys](redis-scan-and-feed-copy-keeps-expired-keys.md)
+- [A copy by `SF.SCAN` and a feed keeps expired keys](redis-scan-and-feed-copy-keeps-expired-keys.md)
 - [`restore --into` from another cluster stopped this one's feeds and scans](own-feed-stops-at-a-restore-from-another-cluster.md)
 - [Busy feeds starved backups](busy-feeds-starve-backups.md)
 - [A prefix that was restored from another cluster takes that cluster's timestamps](restored-prefix-takes-former-timestamps.md)
@@ -463,6 +481,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A feed from the middle of an import missed rows](feed-from-the-middle-of-an-import-misses-rows.md)
 - [A feed's consumer never learns of new nodes](feed-consumer-never-learns-of-new-nodes.md)
 - [A cancelled rollback left versions that no feed showed](cancelled-rollback-changes-versions-that-no-feed-shows.md)
+- [A former cluster's timestamp passed for this cluster's](timestamp-of-another-history-passes.md)
 
 ## Imports
 
@@ -478,6 +497,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A CSV row with too few fields was imported](csv-row-with-too-few-fields-is-imported.md)
 - [A line break in a CSV heading shifted the columns](csv-header-with-a-line-break-imports-wrong-rows.md)
 - [A comma in a CSV heading cost values a space](csv-comma-in-a-column-name-changes-values.md)
+- [An import dropped the rows above a late header](import-drops-the-rows-above-a-late-header.md)
 
 ## Operators' commands
 
@@ -507,7 +527,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A `run` that kept losing stalled its client's other callers](losing-run-stalls-its-clients-other-callers.md)
 - [A leader waits for a voter that it cannot promote](leader-waits-for-a-voter-that-it-cannot-promote.md)
 - [An incremental by hand built on noted damage](incremental-by-hand-builds-on-noted-damage.md)
-- **Open:** [A value that changed in a memtable was served](value-that-changes-in-a-memtable-is-served.md)
+- **Assumed away:** [A value that changed in a memtable was served](value-that-changes-in-a-memtable-is-served.md)
 - [The time after a promotion was lost, and nothing said so](time-after-a-promotion-is-lost-unnamed.md)
 - [A starved node with few peers kept its leases beside a dead one](starved-node-beside-a-dead-one-keeps-its-leases.md)
 - [A standby never tried an older full](standby-never-tries-an-older-full.md)
@@ -516,7 +536,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - **Open:** [A reboot beside a dead node waits for an operator](reboot-beside-a-dead-node-waits-for-an-operator.md)
 - [A pipelined `GET` misses its own write when rights change](pipelined-get-misses-its-own-write-when-rights-change.md)
 - [One incremental that was noted as damaged stopped all folding](one-noted-incremental-stops-all-folding.md)
-- **Open:** [A graceful restart made node-redis run `EXEC` without its `WATCH`](node-redis-runs-exec-without-its-watch-at-a-restart.md)
+- [A graceful restart made node-redis run `EXEC` without its `WATCH`](node-redis-runs-exec-without-its-watch-at-a-restart.md)
 - [The manual said that a timestamp always works](manual-says-a-timestamp-always-works.md)
 - **Open:** [A long line for a key times out](long-line-for-a-key-times-out.md)
 - [A late step of a split took effect](late-step-of-a-split-takes-effect.md)
@@ -529,7 +549,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A lone node that lost only `synced-to` had no way back to its data](lone-node-has-no-way-back-after-its-note-is-damaged.md)
 - [An upgrade's first start was cut short, and the next set sound data aside](first-start-of-an-upgrade-cut-short-sets-data-aside.md)
 - [Guarded debits of low balances get `OVERLOADED`](guarded-debits-get-overloaded.md)
-- **Open:** [A value that changed in a leader's memory was served](value-changed-in-memory-is-served.md)
+- **Assumed away:** [A value that changed in a leader's memory was served](value-changed-in-memory-is-served.md)
 - [`TTL` says zero for a key that was renewed](ttl-says-zero-for-a-key-that-was-renewed.md)
 - [A time that only the metadata group had logged came again](time-proved-by-the-metadata-group-comes-again.md)
 - [Steps of the manual mislead](steps-of-the-manual-mislead.md)
@@ -539,16 +559,16 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A replica that waited for room could not leave](replica-that-waits-for-room-cannot-leave.md)
 - [Redis clients were told to retry a timestamp that can never be read](redis-invites-retries-of-an-unreadable-timestamp.md)
 - [Plain leftovers no longer go by themselves](plain-leftovers-no-longer-go-by-themselves.md)
-- **Open:** [Clients and nodes of 0.6.0 keep their wrong answers](old-release-keeps-its-wrong-answers.md)
+- [Clients and nodes of 0.6.0 keep their wrong answers](old-release-keeps-its-wrong-answers.md)
 - [Connections outlast the authority that opened them](old-authoritys-connections-go-on.md)
 - [A newborn replica is erased for a copy that it does not need](newborn-replica-is-erased-for-a-needless-copy.md)
-- **Open:** [A pause that no clock counts lets a lease run on](hidden-pause-lets-a-lease-run-on.md)
+- [A pause that no clock counts lets a lease run on](hidden-pause-lets-a-lease-run-on.md)
 - [A full with history was listed as unproven just after an upgrade](full-after-an-upgrade-is-unproven.md)
 - [One failed part of a merge ended the other parts' hold](failed-part-ends-the-other-parts-hold.md)
 - [A decision without parts was never forgotten](decision-without-parts-is-never-forgotten.md)
 - [A node that is cut off keeps withdrawn rights](cut-off-node-keeps-withdrawn-rights.md)
 - [Contended keys got other clients' writes refused](contended-keys-refuse-other-clients-writes.md)
-- **Open:** [Wall clocks that were ahead at a start were believed for good](clocks-that-are-ahead-at-a-start-are-believed.md)
+- [Wall clocks that were ahead at a start were believed for good](clocks-that-are-ahead-at-a-start-are-believed.md)
 - [`changes --cursor` blamed an import that had ended](changes-blames-an-import-that-has-ended.md)
 - [A restart ended the doubt about an old disk's unborn range](restart-ends-the-doubt-about-an-unborn-range.md)
 - [`run` never returned after `close`](run-never-returns-after-close.md)
@@ -596,7 +616,7 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A repair waits for ever after a further loss](repair-stalls-after-a-further-loss.md)
 - [A round that an operator deleted leaves a gap](deleted-round-leaves-a-gap.md)
 - [A fresh `WATCH` fails after an outage](fresh-watch-fails-after-an-outage.md)
-- **Open:** [A backup of 0.7.0 restored the time before its cluster as empty](backup-of-0.7.0-restores-the-time-before-its-cluster.md)
+- [A backup of 0.7.0 restored the time before its cluster as empty](backup-of-0.7.0-restores-the-time-before-its-cluster.md)
 - [A crash just after the log was mended cost the node its data](crash-after-mending-the-log-costs-the-node.md)
 - [A cut-off node answered NOPERM to a new user](cut-off-node-answers-noperm-to-a-new-user.md)
 - [A feed resolved a future time](feed-resolves-a-future-time.md)
@@ -605,3 +625,5 @@ One that is marked open has a row in the [known issues](../../docs/known-issues.
 - [A repair took history that a later full contradicts](repair-takes-history-that-a-later-full-contradicts.md)
 - [A restore lost its pins](restore-loses-its-pins.md)
 - [A rollback was refused beside an unrelated dead node](rollback-is-refused-beside-an-unrelated-dead-node.md)
+- [A leader waits for a voter that it has removed](leader-waits-for-a-voter-that-it-has-removed.md)
+- [Windows line ends cut the options in the environment file](windows-line-ends-cut-the-nodes-options.md)
