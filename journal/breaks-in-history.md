@@ -1,7 +1,7 @@
 # One kind of break in history
 
 A timestamp does not say whose history it belongs to. Ranges already kept lifted fences, which follow splits, merges, copies and
-repairs. Each is now a `ClosedPeriod` with a cause, and `breaks` tests a span and a whole interval against it.
+repairs. Each is now a `Break` with a cause, and `breaks` tests a span and a whole interval against it.
 
 | Cause | Reads inside it | A feed is refused if |
 |---|---|---|
@@ -11,8 +11,7 @@ repairs. Each is now a `ClosedPeriod` with a cause, and `breaks` tests a span an
 | A load that a repair took from backups | Refused | It is inside, or has yet to pass it |
 | Loss | [Refused](bugs/reads-and-watches-cross-a-repair.md) | It is inside, or was started after the loss began from a time before it ended |
 
-Jobs choose their times on the metadata leader, which has no fences. `ReadTimes.historyStart` gives them the birth, from the job's
-row and the time of founding. So there are still two records, one in the ranges and one on the leader.
+Jobs choose their times on the metadata leader, which has no fences. [Its ledger](ledger-of-history.md#one-owner) has the same breaks.
 
 **Where history starts.** The founding is too early: a spare cluster can be older than the timestamps of the one that it replaces.
 So history starts at the end of the restore, as it did for `init --restore`. The price is that clients cannot read such a cluster's own

@@ -36,6 +36,19 @@ Coordinators of one lane wait for each other on such a key, as those with the sa
 At the end of an upgrade both schemes run for a moment. Two nodes at 10,000 commits a second on one key would then tie about once in ten seconds, so that cannot be left to chance.
 A try with a lane has an even coordinator's id, which 0.7.1 never made, and shares no key with a try of the old kind.
 
+## One owner
+
+Whether history was whole at a time was pieced together from job rows and five tables by `ReadTimes`, `Provenance` and `LostWindows`, each with its own idea of a period. Ranges and feeds had a third, `ClosedPeriod`.
+Now there is one entry, `Break`: a span, a period and a cause. `Ledger` alone reads the rows, and gives them as one value, `Breaks`, whose rules need no cluster to be tested. Fences give the same entries.
+`ReadTimes` is left with choosing a job's time. A birth comes from its branch, so a switchover, which has no restore job, needs only to enter one.
+
+| Option | Why it lost |
+|---|---|
+| Moving every break into one new table | Until an upgrade is final, 0.7.1 must find its own rows, so both forms would be written and read. A loss must be committed together with its range's row, and a running load's period changes with its job's row. So those rows stay the stored form, and only branches are new |
+| Letting a restore's row go once its break is in the ledger | A repair needs the job's outcome for as long as its rows are in the retained history, which is just as long as the break is needed |
+
+So the code is not shorter, as had been hoped. It has one reader of each row.
+
 ## Costs
 
 | | Before | Now |

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -40,9 +42,17 @@ public record Branches(String cluster, List<Branch> all) {
                 .toList();
     }
 
-    public boolean hasForkedFrom(String source) {
-        return of(source)
-                .anyMatch(parent -> of(cluster).anyMatch(child -> parent.id().equals(child.parent())));
+    public Stream<Branch> own() {
+        return of(cluster);
+    }
+
+    /** The other clusters that this one has forked from. */
+    public Set<String> sources() {
+        return all.stream()
+                .filter(parent -> !parent.cluster().equals(cluster)
+                        && own().anyMatch(child -> parent.id().equals(child.parent())))
+                .map(Branch::cluster)
+                .collect(Collectors.toSet());
     }
 
     /** Each replaces the one with its id, if there is one. */

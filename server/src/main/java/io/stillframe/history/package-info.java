@@ -8,7 +8,10 @@
  *   <li>The nodes learn of a fork before its keys open.
  * </ul>
  *
- * Everything here is immutable. See {@code journal/ledger-of-history.md}.
+ * A {@link io.stillframe.history.Break} is a period in which a span's history is not whole. The metadata leader's ledger has them all, and
+ * each range's fences keep its own.
+ *
+ * <p>Everything here is immutable. See {@code journal/ledger-of-history.md}.
  */
 @NullMarked
 package io.stillframe.history;

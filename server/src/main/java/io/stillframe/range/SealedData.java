@@ -1,5 +1,6 @@
 package io.stillframe.range;
 
+import io.stillframe.history.Break;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
@@ -42,7 +43,7 @@ public interface SealedData {
     Closures closuresAt(Key key);
 
     /** A replica's span, and every period in which a restore closed some of it, at least up to {@code appliedAt}. */
-    record Closures(Span span, long appliedAt, List<ClosedPeriod> periods) {}
+    record Closures(Span span, long appliedAt, List<Break> periods) {}
 
     /** A key that divides this node's bytes in the span about evenly, or null. Waits for the disk. */
     @Nullable

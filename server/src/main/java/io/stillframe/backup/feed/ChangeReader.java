@@ -8,13 +8,13 @@ import io.stillframe.backup.feed.Reading.Ready;
 import io.stillframe.backup.feed.Reading.Unread;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.environment.Knob;
+import io.stillframe.history.Break;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.SealedData;
 import io.stillframe.runtime.Futures;
@@ -123,9 +123,9 @@ final class ChangeReader {
     }
 
     private static Ready inViewOfRestores(Stretch stretch, SealedData.Closures closures, long to) {
-        Breaks.requirePassable(closures.periods(), stretch, to);
+        stretch.requirePassable(closures.periods(), to);
         Span open = stretch.span().intersect(closures.span());
-        for (ClosedPeriod period : closures.periods()) {
+        for (Break period : closures.periods()) {
             if (period.contains(to) && period.span().contains(open.start())) {
                 return new Known(new Finding.Closed(open.intersect(period.span())));
             } else if (period.contains(to) && period.span().overlaps(open)) {

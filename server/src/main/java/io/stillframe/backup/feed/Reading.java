@@ -3,6 +3,7 @@ package io.stillframe.backup.feed;
 import io.stillframe.backup.admission.Permit;
 import io.stillframe.backup.feed.ChangeReader.ReadStretches;
 import io.stillframe.disk.DamagedStoreException;
+import io.stillframe.history.Break;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
@@ -11,7 +12,6 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
-import io.stillframe.range.ClosedPeriod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -24,7 +24,7 @@ final class Reading {
 
     record Known(Finding finding) implements Ready {}
 
-    record Unread(Stretch stretch, Span open, List<ClosedPeriod> periods) implements Ready {
+    record Unread(Stretch stretch, Span open, List<Break> periods) implements Ready {
         /** Where the stretch goes on after its open keys, if it does. */
         @Nullable
         Cursor rest() {
@@ -32,7 +32,7 @@ final class Reading {
         }
 
         Finding found(List<Version> versions, @Nullable Cursor resume) {
-            return new Finding.Changes(versions, resume, Breaks.unknownRepairsFrom(periods));
+            return new Finding.Changes(versions, resume, Stretch.unknownRepairsFrom(periods));
         }
     }
 
@@ -109,7 +109,7 @@ final class Reading {
         }
     }
 
-    private static List<Version> withoutUndone(List<Version> found, List<ClosedPeriod> periods, Permit permit) {
+    private static List<Version> withoutUndone(List<Version> found, List<Break> periods, Permit permit) {
         List<Version> kept = new ArrayList<>(found.size());
         for (int i = 0; i < found.size(); i++) {
             Version version = found.get(i);

@@ -7,7 +7,7 @@
  *   <li>A span's time in the {@code Frontier} rises only once its versions up to there are in a page: they were read from
  *       a sealed replica, or its leaseholder knew that there are none.
  *   <li>That time never lies within a restore of the span, since a restore may yet take its rows back.
- *   <li>{@code Breaks} refuses a consumer that starts inside a break in history, or may have been given lost versions.
+ *   <li>{@code Stretch} refuses a consumer that starts inside a break in history, or may have been given lost versions.
  * </ul>
  *
  * See {@code journal/change-feed.md}.

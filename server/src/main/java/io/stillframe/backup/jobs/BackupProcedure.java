@@ -36,7 +36,14 @@ import java.util.concurrent.CompletableFuture;
  * A backup: check the destination and fix the timestamps; export; then publish the manifest. The files are fixed by
  * the commit that ends the export, so every coordinator that comes to publish, even a deposed one, names the same.
  */
-record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance inheritance, SavedSchedules schedules)
+record BackupProcedure(
+        Term term,
+        JobStore store,
+        ReadTimes times,
+        Ledger ledger,
+        ChainsAfterRepair chains,
+        Inheritance inheritance,
+        SavedSchedules schedules)
         implements Procedure {
     /** How far a stamp, and so a backup of the newest state, can be ahead of cluster time. */
     private static final long STAMP_LEAD_NANOS_MAX = 2 * ClusterClock.WIDTH_MAX.toNanos();
@@ -61,7 +68,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
      * @param heldFrom what its schedule holds of that, or 0
      * @param recoveredAt when the cluster took another's place, if its history is whole since then, or 0
      */
-    private record Retained(long oldest, long heldFrom, long keptFrom, long recoveredAt, LostWindows.Snapshot lost) {
+    private record Retained(
+            long oldest, long heldFrom, long keptFrom, long recoveredAt, ChainsAfterRepair.Snapshot lost) {
         long firstStartIn(Archive archive, String clusterId) {
             return archive.coverage().firstWanted(clusterId, lost.firstStartIn(archive, clusterId, oldest), keptFrom);
         }
@@ -96,19 +104,19 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
         // First, so that a wait of hours does not ask the destination and every node twice a second.
         times.requireNoRestoreAhead(job.order());
         run.waitFor("the destination");
-        if (times.windows.needsLookAt(location)) {
+        if (chains.needsLookAt(location)) {
             return lookAfterRepair(location).thenCompose(_ -> prepare(job, run));
         }
         Claim claim = new Claim(term, location.takeOver());
-        long oldest = times.firstUsable(term.leader().gcThreshold());
+        long oldest = ledger.breaks().firstUsable(term.leader().gcThreshold());
         boolean leavesNoGap = schedules.takesIncrementals(schedule);
-        long recoveredAt = times.recoveredAt();
+        long recoveredAt = ledger.breaks().recoveredAt();
         Retained retained = new Retained(
                 oldest,
                 schedules.heldFrom(schedule),
                 schedules.keptFrom(schedule),
-                times.windows.wholeSince(Long.MAX_VALUE) <= recoveredAt ? recoveredAt : 0,
-                times.windows.snapshotFor(location));
+                ledger.breaks().wholeSince(Long.MAX_VALUE) <= recoveredAt ? recoveredAt : 0,
+                chains.snapshotFor(location));
         boolean waitedEnough = run.outage().hasLasted(MANIFESTS_PATIENCE);
         return term.archives()
                 .call(location, archive -> {
@@ -147,8 +155,8 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                             .max()
                             .orElse(0);
                 })
-                .thenCompose(newest -> times.windows
-                        .noteLook(location, newest, term.leader().changes())
+                .thenCompose(newest -> chains.noteLook(
+                                location, newest, term.leader().changes())
                         .commit());
     }
 
@@ -268,10 +276,10 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
     private BackupPlan plan(Job job, Start found, long now) {
         long start = found.after();
         long asOf = times.choose(job.order(), now);
-        times.windows.requireNewest(job.order().collection(), now, job.order().schedule() != Order.BY_OPERATOR);
-        long oldest = times.firstUsable(term.leader().gcThreshold());
+        chains.requireNewest(job.order().collection(), now, job.order().schedule() != Order.BY_OPERATOR);
+        long oldest = ledger.breaks().firstUsable(term.leader().gcThreshold());
         if (job.order().withHistory()) {
-            long wholeSince = Math.max(times.historyStart(), times.windows.wholeSince(asOf));
+            long wholeSince = Math.max(ledger.breaks().start(), ledger.breaks().wholeSince(asOf));
             return found.plan(Kind.FULL_WITH_HISTORY, Math.min(Math.max(oldest, wholeSince), asOf), asOf);
         }
         if (job.kind() == JobKind.FULL) {
@@ -279,7 +287,7 @@ record BackupProcedure(Term term, JobStore store, ReadTimes times, Inheritance i
                     ? found.plan(Kind.FULL_WITH_HISTORY, start, endOf(job, start, asOf))
                     : found.plan(Kind.FULL, asOf, asOf);
         }
-        times.windows.requireFollowable(job.order().collection(), start, asOf);
+        chains.requireFollowable(job.order().collection(), start, asOf);
         if (start < oldest) {
             throw new StillframeException(
                     ErrorCode.TOOOLD,

@@ -45,7 +45,9 @@ public final class Coordinator {
     private final JobStore store;
     private final Protections protections;
     private final ReadTimes times;
-    private final Provenance provenance;
+    private final Ledger ledger;
+    private final ChainsAfterRepair chains;
+    private final Gate gate;
     private final Summariser summariser;
     private final Inheritance inheritance;
     private final Procedure backups;
@@ -60,13 +62,15 @@ public final class Coordinator {
     private Coordinator(Term term, SavedSchedules schedules, Merger merger) {
         this.term = term;
         this.store = new JobStore(term);
-        this.provenance = new Provenance(term, store, schedules);
-        this.times = new ReadTimes(store, provenance, new LostWindows(term.leader()));
+        this.ledger = new Ledger(term, store);
+        this.chains = new ChainsAfterRepair(term.leader(), ledger);
+        this.gate = new Gate(term, store, ledger);
+        this.times = new ReadTimes(term, store, ledger);
         this.protections = new Protections(term, times);
         this.summariser = new Summariser(term, store);
-        this.inheritance = new Inheritance(term, schedules, times.windows);
-        this.backups = new BackupProcedure(term, store, times, inheritance, schedules);
-        this.restores = new RestoreProcedure(term, store, times, provenance, inheritance);
+        this.inheritance = new Inheritance(term, schedules, ledger);
+        this.backups = new BackupProcedure(term, store, times, ledger, chains, inheritance, schedules);
+        this.restores = new RestoreProcedure(term, store, times, ledger, inheritance, schedules);
         this.imports = new ImportProcedure(term, store, times, restores);
         this.fingerprints = new FingerprintProcedure(term, store, times);
         this.merges = new MergeProcedure(term, store, merger);
@@ -75,8 +79,9 @@ public final class Coordinator {
     /** Takes up the jobs, and answers the calls about them, until the term ends. */
     public static Coordinator start(Term term, SavedSchedules schedules, Merger merger) {
         Coordinator coordinator = new Coordinator(term, schedules, merger);
-        new JobDesk(term, coordinator, coordinator.store, coordinator.protections, coordinator.provenance).open();
-        coordinator.provenance.serve();
+        new JobDesk(term, coordinator, coordinator.store, coordinator.protections, coordinator.gate).open();
+        new SuccessorDesk(term, coordinator.store, coordinator.ledger).open();
+        term.leader().addWarnings(coordinator.gate::warnings);
         SavedUnsettled.serve(term);
         new Janitor(term, coordinator.store).start();
         Chore<Job> watching = new Chore<>(job -> "job " + job.id(), coordinator::watch);
@@ -99,8 +104,12 @@ public final class Coordinator {
         return times;
     }
 
-    Provenance provenance() {
-        return provenance;
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    public ChainsAfterRepair chains() {
+        return chains;
     }
 
     /** What a backup saves besides the keys. */
@@ -125,7 +134,7 @@ public final class Coordinator {
 
     /** Starts a job in one commit with the changes. If it is refused, nothing is committed. */
     public Job create(Order order, Changes changes) {
-        provenance.requireAllowed(order);
+        gate.requireAllowed(order);
         List<Job> others = store.unfinished();
         if (others.size() >= UNFINISHED_MAX) {
             throw new StillframeException(

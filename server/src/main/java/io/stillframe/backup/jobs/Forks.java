@@ -3,6 +3,8 @@ package io.stillframe.backup.jobs;
 import static java.util.stream.Collectors.joining;
 
 import io.stillframe.archive.format.Configuration;
+import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.work.Renaming;
 import io.stillframe.environment.Feature;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branch.Cause;
@@ -10,8 +12,10 @@ import io.stillframe.history.Branches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Enters the forks of this cluster's history among its {@link Branches}. Every step is safe to repeat, and does nothing before the upgrade is final. */
@@ -22,24 +26,45 @@ public record Forks(Term term) {
         return isOn() ? branches().all() : List.of();
     }
 
-    /** Takes in the branches of a cluster whose keys are about to be restored. */
-    CompletableFuture<?> learnOf(String source, @Nullable Configuration saved) {
-        List<Branch> news = branches().newsOf(source, saved == null ? List.of() : saved.branches());
-        return isOn() && !news.isEmpty() ? term.leader().noteBranches(news) : CompletableFuture.allOf();
+    Stream<Branch> own() {
+        return branches().own();
     }
 
-    /** Call it before the keys open that the job has brought from another cluster. */
-    CompletableFuture<?> forkFor(Job restore, String source, Configuration saved) {
-        if (!isOn()) {
+    /** The other clusters that this one's branches have forked from. */
+    Set<String> parents() {
+        return branches().sources();
+    }
+
+    /** The other cluster whose keys the job has put in their own place, so that readers may come with that cluster's timestamps. */
+    Optional<String> formerClusterOf(Job job) {
+        return Optional.ofNullable(job.succeeds() ? job.sourceCluster() : null)
+                .filter(source -> takesPlaceOf(source, job.order()));
+    }
+
+    static Cause causeOf(Job restore) {
+        return restore.order().restoresAllKeys() && !restore.order().mode().compares()
+                ? Cause.RESTORE
+                : Cause.PARTIAL_RESTORE;
+    }
+
+    /** Takes in the branches of a cluster whose backups the order is about to restore. */
+    CompletableFuture<?> learnOf(String source, Order order, @Nullable Configuration saved) {
+        List<Branch> news = branches().newsOf(source, saved == null ? List.of() : saved.branches());
+        return isOn() && takesPlaceOf(source, order) && !news.isEmpty()
+                ? term.leader().noteBranches(news)
+                : CompletableFuture.allOf();
+    }
+
+    /** Call it before the job's keys open. */
+    CompletableFuture<?> forkFor(Job restore, Configuration saved) {
+        String source = formerClusterOf(restore).orElse(null);
+        if (!isOn() || source == null) {
             return CompletableFuture.allOf();
         }
         List<Branch> news = new ArrayList<>(branches().newsOf(source, saved.branches()));
         Branches known = branches().with(news);
         String id = idOf("job-" + restore.id());
-        Cause cause =
-                restore.order().restoresAllKeys() && !restore.order().mode().compares()
-                        ? Cause.RESTORE
-                        : Cause.PARTIAL_RESTORE;
+        Cause cause = causeOf(restore);
         Branch fork = known.find(id)
                 .orElseGet(() -> known.forkFrom(
                         source,
@@ -48,8 +73,9 @@ public record Forks(Term term) {
                         id,
                         restore.restore().visibleAt().orElseThrow()));
         // Prefixes may be restored from one source again and again, which would crowd all else out of the ledger.
-        boolean repeats =
-                cause == Cause.PARTIAL_RESTORE && fork.tag() == known.current().tag() && known.hasForkedFrom(source);
+        boolean repeats = cause == Cause.PARTIAL_RESTORE
+                && fork.tag() == known.current().tag()
+                && known.sources().contains(source);
         if (!repeats) {
             news.add(fork);
         }
@@ -74,6 +100,13 @@ public record Forks(Term term) {
                         .map(branch -> branch.openedAt(now))
                         .toList();
         return news.isEmpty() ? Optional.empty() : Optional.of(term.leader().noteBranches(news));
+    }
+
+    private boolean takesPlaceOf(String source, Order order) {
+        Renaming renaming = Renaming.orNone(order.renaming());
+        return renaming.from().equals(renaming.to())
+                && order.mode() != RestoreMode.DRY_RUN
+                && !source.equals(term.cluster().clusterId());
     }
 
     private String idOf(String event) {

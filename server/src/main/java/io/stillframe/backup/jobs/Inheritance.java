@@ -25,15 +25,13 @@ final class Inheritance {
     /** These slow a restore down to protect traffic, of which there is none yet. */
     private static final String RESTORE_SETTINGS = "restore.";
 
-    private final LostWindows windows;
-    private final Forks forks;
+    private final Ledger ledger;
     private final MetaLeader leader;
     private final SavedSchedules schedules;
     private final MetaTable<Configuration> pending;
 
-    Inheritance(Term term, SavedSchedules schedules, LostWindows windows) {
-        this.windows = windows;
-        this.forks = new Forks(term);
+    Inheritance(Term term, SavedSchedules schedules, Ledger ledger) {
+        this.ledger = ledger;
         this.leader = term.leader();
         this.schedules = schedules;
         this.pending = leader.table("inheritance.1", Configuration.class);
@@ -42,8 +40,8 @@ final class Inheritance {
     /** What a backup saves. */
     Configuration own() {
         return new Configuration(leader.settings().changed(), schedules.saved(), leader.unsettledPeriods())
-                .withLost(windows.ended())
-                .withBranches(forks.saved());
+                .withLost(ledger.endedWindows())
+                .withBranches(ledger.forks().saved());
     }
 
     /** Notes what the restore's cluster inherits once it is complete. */

@@ -37,15 +37,15 @@ final class JobDesk {
     private final Coordinator coordinator;
     private final JobStore store;
     private final Protections protections;
-    private final Provenance provenance;
+    private final Gate gate;
     private final JobView view;
 
-    JobDesk(Term term, Coordinator coordinator, JobStore store, Protections protections, Provenance provenance) {
+    JobDesk(Term term, Coordinator coordinator, JobStore store, Protections protections, Gate gate) {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;
         this.protections = protections;
-        this.provenance = provenance;
+        this.gate = gate;
         this.view = new JobView(term, store, protections);
     }
 
@@ -152,7 +152,7 @@ final class JobDesk {
                         call.cluster(),
                         call.acceptIncomplete()),
                 call.follow() ? RestoreMode.FOLLOW : RestoreMode.FILL);
-        return start(provenance.earlierRestore(order).map(Job::order).orElse(order));
+        return start(gate.earlierRestore(order).map(Job::order).orElse(order));
     }
 
     private CompletableFuture<JobInfo> start(Order order) {

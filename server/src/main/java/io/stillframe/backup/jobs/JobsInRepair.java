@@ -31,12 +31,12 @@ import org.jspecify.annotations.Nullable;
 /** What a repair of ranges needs of the jobs, and does to them. */
 public record JobsInRepair(Coordinator coordinator) {
 
-    public LostWindows windows() {
-        return coordinator.times().windows;
+    public Ledger ledger() {
+        return coordinator.ledger();
     }
 
     public boolean isGated() {
-        return coordinator.provenance().isGated();
+        return ledger().isGated();
     }
 
     /**
@@ -61,7 +61,7 @@ public record JobsInRepair(Coordinator coordinator) {
     }
 
     public void noteRestored() {
-        coordinator.provenance().noteOpened();
+        ledger().noteOpened();
     }
 
     /** The ids of the restores and imports from before the time that are paused. */
@@ -112,7 +112,7 @@ public record JobsInRepair(Coordinator coordinator) {
                 CutRestore.UNKNOWN_JOB,
                 saved.stream()
                         .filter(noted -> founded.fromBackup() && noted.window().contains(founded.exactThrough()))
-                        .filter(noted -> coordinator.times().isForgotten(noted))
+                        .filter(noted -> ledger().isForgotten(noted))
                         .map(RunningRestore::span)
                         .toList());
         List<CutRestore> named = new ArrayList<>();
@@ -169,7 +169,7 @@ public record JobsInRepair(Coordinator coordinator) {
         return coordinator.times().highestInUse() > time;
     }
 
-    /** Fails the jobs that the window spoils, and adds it to the changes. See {@link LostWindows.Row}. */
+    /** Fails the jobs that the window spoils, and adds it to the changes. See {@link Ledger.Loss}. */
     public Changes noteWindow(
             String key,
             long exactThrough,
@@ -183,10 +183,9 @@ public record JobsInRepair(Coordinator coordinator) {
                         job,
                         JobState.FAILED,
                         "`range repair` could not bring back the state that it was reading. Run it again"));
-        return windows()
-                .put(
+        return ledger().noteLoss(
                         key,
-                        new LostWindows.Row(exactThrough, until, historyFrom, crossedIn, backupsAreForgotten),
+                        new Ledger.Loss(exactThrough, until, historyFrom, crossedIn, backupsAreForgotten),
                         changes);
     }
 

@@ -59,7 +59,7 @@ public final class RefoundedJobs {
                 .filter(fence -> fence.token() == FenceToken.GATE)
                 .toList();
         if (!gates.stream().allMatch(FenceSeen::stands)) {
-            put(Provenance.OPENED + "/" + Provenance.KEY, new Provenance.Opened(now));
+            put(Ledger.OPENED + "/" + Ledger.KEY, new Ledger.Opened(now));
             if (!forgotten.isEmpty()) {
                 forgotten.addAll(gates);
             }

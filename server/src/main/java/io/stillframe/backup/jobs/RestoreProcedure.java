@@ -40,20 +40,28 @@ final class RestoreProcedure implements Procedure {
     }
 
     private final Term term;
+    private final JobStore store;
     private final ReadTimes times;
-    private final Provenance provenance;
+    private final Ledger ledger;
     private final Inheritance inheritance;
-    private final Forks forks;
+    private final SavedSchedules schedules;
     private final Standby standby;
     private final RestoreRanges ranges;
     private final RestoreHolds holds;
 
-    RestoreProcedure(Term term, JobStore store, ReadTimes times, Provenance provenance, Inheritance inheritance) {
+    RestoreProcedure(
+            Term term,
+            JobStore store,
+            ReadTimes times,
+            Ledger ledger,
+            Inheritance inheritance,
+            SavedSchedules schedules) {
         this.term = term;
+        this.store = store;
         this.times = times;
-        this.provenance = provenance;
+        this.ledger = ledger;
         this.inheritance = inheritance;
-        this.forks = new Forks(term);
+        this.schedules = schedules;
         this.standby = new Standby(term, times, inheritance);
         this.ranges = new RestoreRanges(term.leader());
         this.holds = new RestoreHolds(term, store);
@@ -116,7 +124,7 @@ final class RestoreProcedure implements Procedure {
         standby.close(job);
         inheritance.forget(job, changes);
         ranges.forget(job, changes);
-        provenance.record(job, changes);
+        ledger.noteEnd(job, changes);
     }
 
     /** A fence stops traffic, so whatever can be refused is refused without one. */
@@ -126,7 +134,7 @@ final class RestoreProcedure implements Procedure {
         RestoreSpace disks = RestoreSpace.of(term.leader());
         RestoreSpace space =
                 order.mode().compares() ? disks.replacing(term.leader().routes(order.span())) : disks;
-        RestoringCluster cluster = provenance.restoringCluster();
+        RestoringCluster cluster = RestoringCluster.of(term, store, ledger, schedules);
         OpenCollection collection = new OpenCollection(term.archives(), order.collection());
         return collection
                 .call(archive -> RestoreSource.choose(archive, order, cluster))
@@ -143,13 +151,11 @@ final class RestoreProcedure implements Procedure {
     /** A standby may be of another size than its source, so it keeps its own settings until it is promoted. */
     private CompletableFuture<?> inherit(Job job, PhaseRun run, RestoreSource source) {
         boolean follows = job.order().mode() == RestoreMode.FOLLOW;
-        if (!run.isStopped() && job.order().restoresAllKeys() && (follows || provenance.isGated())) {
+        if (!run.isStopped() && job.order().restoresAllKeys() && (follows || ledger.isGated())) {
             inheritance.expect(job, source.configuration());
         }
         String cluster = source.chain().backups().getFirst().clusterId();
-        CompletableFuture<?> learnt = provenance.takesPlaceOf(cluster, job.order())
-                ? forks.learnOf(cluster, source.configuration())
-                : completedFuture(true);
+        CompletableFuture<?> learnt = ledger.forks().learnOf(cluster, job.order(), source.configuration());
         return follows ? learnt : learnt.thenCompose(_ -> inheritance.takeSettingsEarly(job));
     }
 
@@ -158,7 +164,7 @@ final class RestoreProcedure implements Procedure {
      * restore picks by default. Keys that are being replaced are saved as they were.
      */
     private Closure closure(Order order, long checkedAt) {
-        if (provenance.isGated()) {
+        if (ledger.isGated()) {
             return new Closure.BehindGate();
         }
         return order.restoresAllKeys() ? new Closure.HoldingUpBackups(checkedAt) : new Closure.Unfenced(checkedAt);
@@ -274,19 +280,12 @@ final class RestoreProcedure implements Procedure {
         return job.with(job.restore().withVisibleAt(Math.max(lastWrite, times.highestInUse() + 1)));
     }
 
-    private CompletableFuture<?> fork(Job job) {
-        return provenance
-                .formerClusterOf(job)
-                .<CompletableFuture<?>>map(source -> forks.forkFor(job, source, inheritance.expected(job)))
-                .orElseGet(CompletableFuture::allOf);
-    }
-
     private CompletableFuture<Void> open(Job job, RestoreFences fences) {
-        boolean gated = provenance.isGated() || job.restore().closure() instanceof Closure.BehindGate;
-        boolean hidesPast = !gated && provenance.bringsOthersKeys(job);
+        boolean gated = ledger.isGated() || job.restore().closure() instanceof Closure.BehindGate;
+        boolean hidesPast = !gated && ledger.forks().formerClusterOf(job).isPresent();
         return inheritance
                 .take(job)
-                .thenCompose(_ -> fork(job))
+                .thenCompose(_ -> ledger.forks().forkFor(job, inheritance.expected(job)))
                 .thenCompose(_ -> hidesPast ? fences.lift(fences.succession()) : CompletableFuture.allOf())
                 .thenCompose(_ -> fences.lift(fences.current()))
                 .thenCompose(_ -> gated ? fences.lift(fences.gate()) : CompletableFuture.allOf());

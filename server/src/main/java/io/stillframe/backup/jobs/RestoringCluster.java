@@ -6,6 +6,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +21,18 @@ import org.jspecify.annotations.Nullable;
  * @param sightings what it has written to collections, or restored from them
  */
 record RestoringCluster(
-        String id, Provenance.@Nullable Row origin, Set<String> formerClusters, List<Sighting> sightings) {
+        String id, Ledger.@Nullable Source origin, Set<String> formerClusters, List<Sighting> sightings) {
+
+    static RestoringCluster of(Term term, JobStore store, Ledger ledger, SavedSchedules schedules) {
+        List<Sighting> sightings = new ArrayList<>(schedules.sightings());
+        store.all().forEach(job -> Sighting.of(job, term.cluster().clusterId()).ifPresent(sightings::add));
+        Ledger.Source origin = ledger.source();
+        if (origin != null && origin.collection() != null) {
+            Location restored = origin.collection();
+            sightings.add(new Sighting(restored.uri(), origin.restoredFrom(), origin.asOf(), restored.id()));
+        }
+        return new RestoringCluster(term.cluster().clusterId(), ledger.source(), ledger.formerClusters(), sightings);
+    }
 
     /** The latest time of the chain's cluster that it has seen at the location, or wherever else that collection has been. */
     long savedThrough(Chain chain, Location location, @Nullable String collectionId) {

@@ -12,6 +12,7 @@
  *       by raising the fence with a later token.
  *   <li>A standby's span is exact only between rounds. A round is committed before its first write, and is finished,
  *       widened or undone before the keys open.
+ *   <li>Only the {@code Ledger} says where history is broken, or which cluster it came from.
  *   <li>The loop never waits for a collection: workers do.
  * </ul>
  */

@@ -1,8 +1,9 @@
 package io.stillframe.backup.repair;
 
-import io.stillframe.backup.jobs.LostWindows;
+import io.stillframe.backup.jobs.Ledger;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
+import io.stillframe.history.Break;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
@@ -52,7 +53,7 @@ final class Rebuilds {
     Rebuilds(Term term, SchedulesInRepair schedules, Refoundings refoundings, LostTime lostTime) {
         this.term = term;
         this.schedules = schedules;
-        table = term.leader().table(LostWindows.REBUILDS, Rebuild.class);
+        table = term.leader().table(Ledger.REBUILDS, Rebuild.class);
         this.refoundings = refoundings;
         this.refoundedAt = refoundings.latest();
         this.lostTime = lostTime;
@@ -92,7 +93,7 @@ final class Rebuilds {
     void save(List<Rebuild> rows) {
         Changes changes = term.leader().changes();
         for (Rebuild row : rows) {
-            long until = row.isFinished() ? row.outcome().openedAt() : LostWindows.OPEN;
+            long until = row.isFinished() ? row.outcome().openedAt() : Break.UNENDED;
             long exactThrough = row.outcome().exactThrough();
             boolean backupsAreForgotten = refoundedAt > exactThrough || refoundings.followedLossOf(row.lost());
             boolean mayBeInBackups = backupsAreForgotten || schedules.jobs().haveReadAfter(exactThrough);
@@ -106,7 +107,7 @@ final class Rebuilds {
                             mayBeInBackups ? row.supply().read() : null,
                             backupsAreForgotten,
                             changes.put(table, row.key(), row.namingRestores(schedules.jobs())));
-            schedules.jobs().windows().noteRestores(row.supply().restores());
+            schedules.jobs().ledger().noteRestores(row.supply().restores());
             setbacks.remove(row.key());
         }
         schedules.unchainBefore(
@@ -208,8 +209,8 @@ final class Rebuilds {
                                 < term.leader().gcThreshold())
                 .forEach(row -> schedules
                         .jobs()
-                        .windows()
-                        .forget(row.key(), term.leader().changes())
+                        .ledger()
+                        .forgetLoss(row.key(), term.leader().changes())
                         .delete(table, row.key())
                         .commit());
     }

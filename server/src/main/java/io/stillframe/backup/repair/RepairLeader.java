@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
-import io.stillframe.backup.jobs.Forks;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.RevivedRestores;
 import io.stillframe.backup.jobs.Term;
@@ -115,7 +114,8 @@ final class RepairLeader {
             if (!stopped) {
                 return preview(request.withDryRun(true), loss, planner, dead);
             }
-            Optional<CompletableFuture<?>> forking = new Forks(term).advanceForRepair(request.lost(), clock.stamp());
+            Optional<CompletableFuture<?>> forking =
+                    schedules.jobs().ledger().forks().advanceForRepair(request.lost(), clock.stamp());
             if (forking.isPresent()) {
                 return forking.get().thenApply(_ -> report(request, "every node to learn of the repair"));
             }

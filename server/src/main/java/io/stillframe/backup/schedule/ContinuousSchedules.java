@@ -6,7 +6,6 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.backup.continuous.Reach;
 import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.JobsInRepair;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import java.util.ArrayList;
@@ -168,7 +167,7 @@ final class ContinuousSchedules {
         return schedule.continuous()
                 && schedule.chained()
                 && !schedule.paused()
-                && !new JobsInRepair(coordinator).windows().isOpen();
+                && !coordinator.ledger().isRepairing();
     }
 
     private ContinuousBackup start(Schedule started) {

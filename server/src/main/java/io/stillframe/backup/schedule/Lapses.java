@@ -112,7 +112,7 @@ final class Lapses {
     private long beganAt(Schedule schedule) {
         long began = schedule.createdAt() > 0
                 ? schedule.createdAt()
-                : coordinator.times().recoveredAt();
+                : coordinator.ledger().breaks().recoveredAt();
         return began > 0
                 ? began
                 : coordinator.all().stream().mapToLong(Job::startedAt).reduce(term.time(), Math::min);

@@ -54,7 +54,7 @@ public final class SchedulesInRepair {
 
     /** While this is set, no round runs and no backup begins. */
     public void setPlanning(boolean underWay) {
-        jobs.windows().setPlanning(underWay);
+        jobs.ledger().setPlanning(underWay);
         continuous.advance();
     }
 

@@ -11,9 +11,8 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.jobs.ChainsAfterRepair;
 import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.JobsInRepair;
-import io.stillframe.backup.jobs.LostWindows;
 import io.stillframe.backup.jobs.Order;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
@@ -91,11 +90,11 @@ final class Surveys {
                     .thenAccept(found -> found.ifPresent(keyId -> keyIds.put(id, keyId)));
         }
         String clusterId = term.cluster().clusterId();
-        long oldest = coordinator.times().firstUsable(term.leader().gcThreshold());
+        long oldest = coordinator.ledger().breaks().firstUsable(term.leader().gcThreshold());
         long saved = store.reachOf(schedule).saved();
         long keptFrom = store.keptFrom(id);
         ManifestScrub last = scrubs.computeIfAbsent(id, _ -> new ManifestScrub(anyTimeOf(schedule), List.of()));
-        LostWindows.Snapshot lost = new JobsInRepair(coordinator).windows().snapshotFor(schedule.location());
+        ChainsAfterRepair.Snapshot lost = coordinator.chains().snapshotFor(schedule.location());
         if (!lost.windows().isEmpty() && checkedForLostWrites.add(id)) {
             term.archives()
                     .call(
@@ -148,7 +147,7 @@ final class Surveys {
     /** For a schedule that came from the former cluster, the time before this one's backups begin. */
     private Optional<Period> gapAfterRecovery(Schedule schedule) {
         long opened = schedule.createdAt() == 0 && schedule.incremental() != null
-                ? coordinator.times().recoveredAt()
+                ? coordinator.ledger().breaks().recoveredAt()
                 : 0;
         if (opened == 0) {
             return Optional.empty();
@@ -204,7 +203,7 @@ final class Surveys {
             String clusterId,
             long oldestRetained,
             long keptFrom,
-            LostWindows.Snapshot lost,
+            ChainsAfterRepair.Snapshot lost,
             ManifestScrub last) {
         Location location = schedule.location();
         String id = archive.ownership().collectionId();

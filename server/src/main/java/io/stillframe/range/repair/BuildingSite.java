@@ -2,6 +2,7 @@ package io.stillframe.range.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.history.Break;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
@@ -10,7 +11,6 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
-import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.Closed;
 import io.stillframe.range.RepairPort.Founded;
@@ -130,7 +130,7 @@ final class BuildingSite implements RepairPort.Site {
      * A stored row below the GC threshold may have replaced a value or a delete for good. Rows that are only in
      * the log have replaced nothing yet.
      */
-    private boolean canTakeBack(List<ClosedPeriod> undone) {
+    private boolean canTakeBack(List<Break> undone) {
         long storedUpTo = survivor == null || survivor.spilled().isStored()
                 ? Long.MAX_VALUE
                 : survivor.remains().appliedAt();
@@ -144,13 +144,13 @@ final class BuildingSite implements RepairPort.Site {
                 : Heirs.unsettledIn(survivor.remains().state(withTail), restores);
     }
 
-    private List<ClosedPeriod> undone(List<Restore> restores, boolean withTail) {
+    private List<Break> undone(List<Restore> restores, boolean withTail) {
         return survivor == null ? List.of() : Heirs.undoneIn(survivor.remains().state(withTail), restores);
     }
 
     /** Drops the rows of undone restores from the tail. Those in the store go in the batch that founds the heirs. */
-    private void takeBack(List<ClosedPeriod> undone) {
-        for (ClosedPeriod period : undone) {
+    private void takeBack(List<Break> undone) {
+        for (Break period : undone) {
             unmatched.removeIf(period::hasUndone);
             matched.removeIf(period::hasUndone);
         }

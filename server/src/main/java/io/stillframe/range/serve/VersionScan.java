@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.history.Break;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Page;
 import io.stillframe.mvcc.PageLimits;
@@ -8,7 +9,6 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
-import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.state.Fences;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ final class VersionScan {
     static Response.Rows read(Store.Snapshot snapshot, Request.Scan scan, long asOf, Fences fences, PageLimits limits) {
         Key key = scan.routingKey();
         Selection retained = Selection.history(Math.min(snapshot.gcThreshold(), asOf), asOf);
-        List<ClosedPeriod> periods = fences.periods();
+        List<Break> periods = fences.periods();
         List<Version> versions = new ArrayList<>();
         Cursor cursor = new Cursor(key, scan.after());
         while (cursor != null && versions.isEmpty()) {

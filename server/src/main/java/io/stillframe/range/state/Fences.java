@@ -1,12 +1,12 @@
 package io.stillframe.range.state;
 
+import io.stillframe.history.Break;
+import io.stillframe.history.Break.Cause;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
-import io.stillframe.range.ClosedPeriod;
-import io.stillframe.range.ClosedPeriod.Cause;
 import io.stillframe.storage.row.Clearing;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,9 +168,9 @@ public final class Fences {
                 .toList();
     }
 
-    public List<ClosedPeriod> periods() {
+    public List<Break> periods() {
         return fences.stream()
-                .map(fence -> new ClosedPeriod(fence.span(), fence.since(), fence.until(), fence.cause()))
+                .map(fence -> new Break(fence.span(), fence.since(), fence.until(), fence.cause()))
                 .toList();
     }
 

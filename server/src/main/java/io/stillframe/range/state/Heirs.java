@@ -1,9 +1,9 @@
 package io.stillframe.range.state;
 
+import io.stillframe.history.Break;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
-import io.stillframe.range.ClosedPeriod;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.Fate;
 import io.stillframe.range.RepairPort.Restore;
@@ -81,11 +81,10 @@ public final class Heirs {
     }
 
     /** Where and since when the state has the rows of restores whose undoing it has missed. */
-    public static List<ClosedPeriod> undoneIn(RangeState state, List<Restore> restores) {
+    public static List<Break> undoneIn(RangeState state, List<Restore> restores) {
         return state.shape.fences().all().stream()
                 .filter(fence -> fence.stands() && fateOf(fence, restores) == Fate.UNDONE)
-                .map(fence ->
-                        new ClosedPeriod(fence.span(), fence.since(), fence.until(), ClosedPeriod.Cause.UNDONE_LOAD))
+                .map(fence -> new Break(fence.span(), fence.since(), fence.until(), Break.Cause.UNDONE_LOAD))
                 .toList();
     }
 

@@ -1,0 +1,60 @@
+package io.stillframe.backup.jobs;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What a cluster takes while it waits behind the gate of {@code init --restore}. See {@link Ledger}. */
+record Gate(Term term, JobStore store, Ledger ledger) {
+
+    /** Any other job would back up nothing, or load keys that nobody could read. */
+    void requireAllowed(Order order) {
+        if (ledger.isGated() && !order.restoresAllKeys()) {
+            throw new StillframeException(
+                    ErrorCode.ERR, "this cluster takes no other job until a restore of all keys is complete");
+        }
+    }
+
+    /** The job that an earlier {@code init --restore} with this order started, unless that came to nothing. */
+    Optional<Job> earlierRestore(Order order) {
+        if (!term.leader().founding().gated()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "the cluster was already formed, without --restore, and may have served clients. Stop its nodes and"
+                            + " start them with empty directories, or use `stillframe restore`");
+        }
+        Optional<Job> earlier = store.all().stream()
+                .filter(job -> job.order().restoresAllKeys() && (!job.hasEnded() || job.succeeds()))
+                .findFirst()
+                .filter(job ->
+                        job.order().collection().uri().equals(order.collection().uri()))
+                .filter(job -> job.order().asOf() == order.asOf() || job.order().requestId() == order.requestId())
+                .filter(job -> job.order().mode() == order.mode())
+                .filter(job -> readsBackupsOf(job, order.collection().cluster()));
+        if (earlier.isEmpty() && !ledger.isGated()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "the cluster was already formed and restored; `stillframe job list` shows from what");
+        }
+        return earlier;
+    }
+
+    private static boolean readsBackupsOf(Job restore, @Nullable String asked) {
+        String source = restore.sourceCluster();
+        return asked == null
+                || (source == null
+                        ? asked.equals(restore.order().collection().cluster())
+                        : asked.strip().equals(source));
+    }
+
+    List<String> warnings() {
+        boolean restoring =
+                store.unfinished().stream().anyMatch(job -> job.order().restoresAllKeys());
+        return ledger.isGated() && !restoring
+                ? List.of("the cluster serves nothing until it has been restored, and no restore is running."
+                        + " Run `stillframe init --restore URI` again")
+                : List.of();
+    }
+}

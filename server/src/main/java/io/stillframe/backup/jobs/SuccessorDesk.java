@@ -1,0 +1,127 @@
+package io.stillframe.backup.jobs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.Predicate.not;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.jobs.Ledger.Source;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindOrigin;
+import io.stillframe.protocol.Origin;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes the operator's word that this cluster is the successor of the one that it was restored from, and tells clients. */
+final class SuccessorDesk {
+    private static final Logger LOG = LoggerFactory.getLogger(SuccessorDesk.class);
+    private static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Term term;
+    private final JobStore store;
+    private final Ledger ledger;
+
+    SuccessorDesk(Term term, JobStore store, Ledger ledger) {
+        this.term = term;
+        this.store = store;
+        this.ledger = ledger;
+    }
+
+    void open() {
+        term.leader().handle(FindOrigin.class, _ -> completedFuture(findOrigin()));
+        term.leader().handle(RecoveryCalls.DeclareSuccessor.class, this::declare);
+    }
+
+    private FindOrigin.Reply findOrigin() {
+        Source row = ledger.source();
+        return row == null
+                ? new FindOrigin.Reply(null, null)
+                : new FindOrigin.Reply(row.successor() ? originOf(row) : null, row.restoredFrom());
+    }
+
+    /** A word given in advance would still stand when the standby is promoted for a drill. */
+    private CompletableFuture<Origin> declare(RecoveryCalls.DeclareSuccessor call) {
+        Source row = ledger.source();
+        if (row == null) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "no restore of all keys is complete on this cluster, so it is the successor of none. Check --addr, wait for the restore, or promote the standby");
+        }
+        return claim(row, call).thenApply(rival -> {
+            if (rival.isPresent() && !call.undo()) {
+                throw new StillframeException(
+                        ErrorCode.ERR,
+                        "cluster " + rival.get()
+                                + " has been declared the successor already. Run `stillframe declare-successor --undo` there or, if it is gone, add --take-over");
+            }
+            if (!row.equals(ledger.source())) {
+                throw new StillframeException(ErrorCode.ERR, "another restore has ended meanwhile. Repeat the command");
+            }
+            ledger.noteDeclared(
+                            row, !call.undo(), collectionOf(row), term.leader().changes())
+                    .commit();
+            return originOf(row);
+        });
+    }
+
+    /**
+     * Tells the collection that was restored, and gives any other cluster that has the claim there. The disaster may have
+     * taken the collection too, but only the operator can tell that from an outage which hides a rival.
+     */
+    private CompletableFuture<Optional<String>> claim(Source row, RecoveryCalls.DeclareSuccessor call) {
+        Location collection = collectionOf(row);
+        String own = term.cluster().clusterId();
+        CompletableFuture<Optional<String>> claimed = collection == null
+                ? Futures.failed(ErrorCode.ERR, "the collection that was restored is no longer on record")
+                : term.archives().call(collection, archive -> {
+                    requireRestored(archive, collection, row.restoredFrom());
+                    return archive.successorClaims(row.restoredFrom())
+                            .change(present -> call.undo()
+                                    ? present.filter(not(own::equals))
+                                    : present.filter(_ -> !call.takeOver()).or(() -> Optional.of(own)));
+                });
+        return Futures.withTimeout(term.cluster().loop(), claimed, CLAIM_TIMEOUT, "the claim")
+                .thenApply(successor -> successor.filter(not(own::equals)))
+                .exceptionally(failure -> {
+                    if (!call.undo() && !call.takeOver()) {
+                        throw new StillframeException(
+                                ErrorCode.ERR,
+                                "no claim could be made in the collection, so another cluster may be the successor already: %s. Repeat the command once the collection can be written or, if you know that there is no other, add --take-over"
+                                        .formatted(Trouble.of(failure).reason()));
+                    }
+                    LOG.warn("The collection could not be told about the succession: {}", Futures.messageOf(failure));
+                    return Optional.empty();
+                });
+    }
+
+    /** A share that is not mounted looks empty, and would take a claim that no rival sees. */
+    private static void requireRestored(Archive archive, Location collection, String formerCluster) {
+        String expected = collection.id();
+        boolean isThere = expected == null
+                ? archive.contents().newestAsOf(formerCluster) > 0
+                : expected.equals(archive.ownership().collectionId());
+        if (!isThere) {
+            throw ArchiveException.refused("the collection that was restored is not at " + collection.uri() + " now");
+        }
+    }
+
+    private @Nullable Location collectionOf(Source row) {
+        Job restore = store.find(row.job());
+        return row.collection() != null || restore == null
+                ? row.collection()
+                : RestoreProcedure.expectedAt(restore).withKeyFile(null);
+    }
+
+    private Origin originOf(Source row) {
+        return new Origin(term.cluster().clusterId(), row.restoredFrom(), row.asOf());
+    }
+}
