@@ -61,5 +61,5 @@ So the code is not shorter, as had been hoped. It has one reader of each row.
 
 These are arithmetic. The wait overlaps replication, and no request has a further message. A repair takes two more of its polls. Each manifest grows by about 150 bytes a branch, for at most 32.
 
-**What is left.** A time with stray nanoseconds from a program's own clock is refused once in 50 for each known foreign tag. Two clusters that were restored from one backup do not know each other's tags.
+**What is left.** A time with stray nanoseconds from a program's own clock is refused once in 50 for each known foreign tag. Two clusters that were restored from one backup do not know each other's tags, unless one takes the succession from the other, and one time in 49 they have the same.
 Nor does a cluster know of a repair that its source had after the last backup.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.history.Branch;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
@@ -78,6 +79,17 @@ class ForkedHistoryTest extends ClusterFixture {
         assertThat(saved.getLast())
                 .extracting(Branch::cause, Branch::parent, Branch::forkedAt)
                 .containsExactly(Branch.Cause.RESTORE, cluster.status().clusterId(), full.asOf());
+    }
+
+    @Test
+    void soAreThoseOfASuccessorThatItHasReplaced() {
+        TestCluster first = anotherCluster("b", 1);
+        TestCluster second = anotherCluster("c", 1);
+        List.of(first, second).forEach(spare -> spare.completed(spare.startRestore(NEWEST, "")));
+        first.call(new RecoveryCalls.DeclareSuccessor(false));
+        second.call(new RecoveryCalls.DeclareSuccessor(false, true));
+
+        assertTellsApart(second, first);
     }
 
     private void assertTellsApart(TestCluster next, TestCluster former) {

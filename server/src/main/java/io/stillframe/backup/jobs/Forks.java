@@ -55,6 +55,11 @@ public record Forks(Term term) {
                 : CompletableFuture.allOf();
     }
 
+    /** Takes in the first branch of a cluster that had been declared the successor in this one's place, and may run on. */
+    CompletableFuture<?> learnOfRival(String rival) {
+        return isOn() ? term.leader().noteBranches(branches().newsOf(rival, List.of())) : CompletableFuture.allOf();
+    }
+
     /** Call it before the job's keys open. */
     CompletableFuture<?> forkFor(Job restore, Configuration saved) {
         String source = formerClusterOf(restore).orElse(null);

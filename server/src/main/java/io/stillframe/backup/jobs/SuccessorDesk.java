@@ -15,8 +15,10 @@ import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,14 +82,17 @@ final class SuccessorDesk {
     private CompletableFuture<Optional<String>> claim(Source row, RecoveryCalls.DeclareSuccessor call) {
         Location collection = collectionOf(row);
         String own = term.cluster().clusterId();
+        List<String> rivals = new CopyOnWriteArrayList<>();
         CompletableFuture<Optional<String>> claimed = collection == null
                 ? Futures.failed(ErrorCode.ERR, "the collection that was restored is no longer on record")
                 : term.archives().call(collection, archive -> {
                     requireRestored(archive, collection, row.restoredFrom());
-                    return archive.successorClaims(row.restoredFrom())
-                            .change(present -> call.undo()
-                                    ? present.filter(not(own::equals))
-                                    : present.filter(_ -> !call.takeOver()).or(() -> Optional.of(own)));
+                    return archive.successorClaims(row.restoredFrom()).change(present -> {
+                        present.filter(not(own::equals)).ifPresent(rivals::add);
+                        return call.undo()
+                                ? present.filter(not(own::equals))
+                                : present.filter(_ -> !call.takeOver()).or(() -> Optional.of(own));
+                    });
                 });
         return Futures.withTimeout(term.cluster().loop(), claimed, CLAIM_TIMEOUT, "the claim")
                 .thenApply(successor -> successor.filter(not(own::equals)))
@@ -100,7 +105,10 @@ final class SuccessorDesk {
                     }
                     LOG.warn("The collection could not be told about the succession: {}", Futures.messageOf(failure));
                     return Optional.empty();
-                });
+                })
+                .thenCompose(refusing -> rivals.isEmpty() || !call.takeOver() || call.undo()
+                        ? completedFuture(refusing)
+                        : ledger.forks().learnOfRival(rivals.getLast()).thenApply(_ -> refusing));
     }
 
     /** A share that is not mounted looks empty, and would take a claim that no rival sees. */
