@@ -2,6 +2,7 @@ package io.stillframe.backup.continuous;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.Consumer;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.RoundId;
@@ -50,6 +51,9 @@ public final class ContinuousBackup implements AutoCloseable {
     /** A round ends this far back, since a node can call a range quiet only for a time that it knows to have passed. */
     private static final Duration SETTLED = Duration.ofMillis(100);
 
+    /** An idle cluster's few rounds are folded before the schedule takes that for overdue, at twice {@link #BACKLOG_MAX}. */
+    private static final Duration IDLE_FOLD = Duration.ofMinutes(8);
+
     /** What the rounds need of their schedule. */
     public interface Host {
         Reach reach();
@@ -57,6 +61,9 @@ public final class ContinuousBackup implements AutoCloseable {
         void save(Reach reach);
 
         Configuration configuration();
+
+        /** When something other than a write last needed rounds, as a restore or a merge does; or 0. */
+        long lastAwaitedAt();
 
         /** The collection cannot restore the newest round, which an incremental or a full backup must mend. */
         void onGap();
@@ -96,7 +103,7 @@ public final class ContinuousBackup implements AutoCloseable {
             host.onGap();
         }
 
-        void start(long from, long asOf, Supplier<CompletableFuture<?>> first, Runnable onSaved) {
+        void start(long from, long asOf, Supplier<CompletableFuture<?>> first, Consumer<RoundExport> onSaved) {
             RoundId id = new RoundId(term.cluster().clusterId(), number, from, asOf);
             RoundExport round = new RoundExport(term, times, collection, schedule, id, serials, setbacks);
             running = round;
@@ -115,7 +122,7 @@ public final class ContinuousBackup implements AutoCloseable {
                                     trouble = noted(earlier, failure);
                                     if (failure == null) {
                                         metGap = false;
-                                        onSaved.run();
+                                        onSaved.accept(round);
                                     } else if (!Objects.equals(trouble, earlier)) {
                                         host.onTrouble();
                                     }
@@ -154,6 +161,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private final ReadBacks readBacks;
     private final Level shortest;
     private final Level wider;
+    private final Idleness idleness;
     private boolean closed;
     private boolean deleting;
     private @Nullable String deletingTrouble;
@@ -180,6 +188,7 @@ public final class ContinuousBackup implements AutoCloseable {
         readBacks = new ReadBacks(term, crew, schedule, "folding");
         shortest = new Level(0);
         wider = new Level(1);
+        idleness = new Idleness(term, host);
     }
 
     public Location location() {
@@ -197,23 +206,30 @@ public final class ContinuousBackup implements AutoCloseable {
         }
         shortest.stopIfNeedless(reach.saved());
         wider.stopIfNeedless(reach.folded());
-        if (shortest.isFree() && asOf > reach.saved()) {
-            shortest.start(
-                    reach.saved(),
-                    asOf,
-                    () -> times.useForRound(asOf),
-                    () -> host.save(host.reach().withSaved(asOf)));
+        boolean idle = idleness.isIdleAt(reach.saved());
+        if (idle && asOf - reach.saved() < Idleness.ROUND_EVERY.toNanos()) {
+            idleness.askIfDue(reach.saved(), asOf);
+        } else if (shortest.isFree() && asOf > reach.saved()) {
+            shortest.start(reach.saved(), asOf, () -> times.useForRound(asOf), round -> {
+                idleness.onRound(asOf, round.foundChanges());
+                host.save(host.reach().withSaved(asOf));
+            });
         }
-        if (wider.isFree() && reach.saved() - reach.folded() >= foldNanos) {
+        if (wider.isFree() && reach.saved() - reach.folded() >= (idle ? IDLE_FOLD.toNanos() : foldNanos)) {
             wider.start(
                     reach.folded(),
                     reach.saved(),
                     () -> CompletableFuture.completedFuture(true),
-                    () -> host.save(host.reach().atLeast(reach.saved())));
+                    _ -> host.save(host.reach().atLeast(reach.saved())));
         }
         if (!deleting && reach.folded() != deletedAtFold) {
             deleteFolded(reach.folded());
         }
+    }
+
+    /** Up to this time all that has changed is saved, though no round may reach it; or 0. */
+    public long quietThrough() {
+        return idleness.quietThrough();
     }
 
     /** What keeps the newest changes from being saved, if anything is known to. */

@@ -107,6 +107,11 @@ final class RoundExport {
                 });
     }
 
+    /** Of one that is complete. */
+    boolean foundChanges() {
+        return pieces.stream().anyMatch(piece -> piece.section() != null);
+    }
+
     @Nullable
     String waitingFor() {
         return dispatcher == null ? null : dispatcher.waitingFor();
