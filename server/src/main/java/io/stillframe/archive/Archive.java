@@ -61,6 +61,7 @@ public final class Archive implements AutoCloseable {
     private final Eraser eraser;
     private final Ownership ownership;
     private final Deletions deletions;
+    private final EmptyRounds emptyRounds;
     private final SharedReads sharedReads = new SharedReads();
 
     /** With a key, new backups are encrypted. Listing needs none. */
@@ -87,6 +88,7 @@ public final class Archive implements AutoCloseable {
         judge = new Judge(inventory);
         eraser = new Eraser(destination, inventory, manifests, files);
         ownership = new Ownership(identities, keys, inventory, eraser, upgraded);
+        emptyRounds = new EmptyRounds(destination, keys, inventory, files, eraser);
         deletions = new Deletions(this, destination, keys, inventory, files, holds, eraser);
     }
 
@@ -131,6 +133,10 @@ public final class Archive implements AutoCloseable {
 
     public States states() {
         return new States(this, judge, files);
+    }
+
+    public EmptyRounds emptyRounds() {
+        return emptyRounds;
     }
 
     public Deletions deletions() {

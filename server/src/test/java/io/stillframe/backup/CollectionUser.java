@@ -16,6 +16,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
@@ -228,7 +229,21 @@ final class CollectionUser {
         } else if (simulator.chance(0.2)) {
             ask(new ScheduleCalls.DropSchedule(schedule.schedule()));
             forgetCover();
+        } else {
+            alter(schedule);
         }
+    }
+
+    /** No change may leave a gap, so the cover is not forgotten. */
+    private void alter(ScheduleInfo schedule) {
+        simulator.count("altered schedules");
+        ask(new ScheduleCalls.AlterSchedule(
+                schedule.schedule(),
+                Json.MAPPER
+                        .createObjectNode()
+                        .put("full", simulator.pick(List.of("*/30 * * * * *", "0 0 29 2 *")))
+                        .put("continuous", simulator.chance(0.5))
+                        .put("merge", simulator.chance(0.5))));
     }
 
     private Call<ScheduleInfo> newSchedule(boolean takeOver, @Nullable String keyFile) {

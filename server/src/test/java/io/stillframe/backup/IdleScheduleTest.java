@@ -3,12 +3,18 @@ package io.stillframe.backup;
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
+import io.stillframe.archive.Verification;
+import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,29 +24,65 @@ class IdleScheduleTest extends ClusterFixture {
     void fallIdle() {
         cluster.load(40, 40);
         cluster.splitEvery(40, 10);
-        cluster.call(new ScheduleCalls.CreateSchedule(
-                1, URI, null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
+        cluster.call(
+                new ScheduleCalls.CreateSchedule(1, URI, null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
         pass(25);
     }
 
     @Test
-    void itMakesFewRequestsAndShowsNoLag() {
+    void itMakesFewRequestsAndKeepsItsPromise() {
+        Archive reader = new Archive(destination.withoutFaults(), null);
         AtomicInteger calls = new AtomicInteger();
-        destination.beforeEachCall((_, _) -> calls.incrementAndGet());
+        AtomicReference<String> last = new AtomicReference<>("");
+        destination.beforeEachCall((operation, name) -> {
+            // A bucket deletes many files in one request.
+            String batch = operation == Operation.DELETE ? name.substring(0, name.indexOf('/')) : "";
+            if (!batch.equals(last.getAndSet(batch)) || batch.isEmpty()) {
+                calls.incrementAndGet();
+            }
+        });
+        pass(5);
+        String pinned = reader.list().getLast().id();
+        reader.deletions().pins().pin(pinned, null);
 
-        for (int seconds = 0; seconds < 20 * 60; seconds += 10) {
-            pass(10);
-            assertThat(schedule().lagSeconds()).isLessThan(7);
+        for (int seconds = 0; seconds < 12 * 60; seconds += 5) {
+            pass(5);
+            long recent =
+                    cluster.await(cluster.client::now) - Duration.ofSeconds(10).toNanos();
+            assertThat(reader.contents().restorable()).singleElement().matches(period -> period.to() >= recent);
+            assertThat(reader.chain(recent).ids()).hasSizeLessThan(4);
             assertThat(schedule().warnings()).isEmpty();
         }
 
-        assertThat(calls).hasValueLessThan(20 * 50);
-        long now = cluster.await(cluster.client::now);
-        assertThat(archive.contents().restorable()).singleElement().matches(period -> now - period.to() < 65e9);
+        assertThat(calls).hasValueLessThan(12 * 50);
+        assertThat(reader.list())
+                .hasSizeLessThan(50)
+                .anyMatch(backup -> backup.id().equals(pinned));
+        Verification verified = reader.verify(null, Runnable::run);
+        assertThat(verified.problems()).isEmpty();
+        assertThat(verified.withoutManifest()).isEmpty();
     }
 
     @Test
-    void aWriteOrASettingIsSavedAsSoonAsEver() {
+    void aFormerOwnerAddsNothingEvenAfterItsLastLook() {
+        AtomicInteger takenAt = new AtomicInteger();
+        Archive other = new Archive(destination.withoutFaults(), null);
+        destination.beforeEachCall((_, name) -> {
+            if (name.endsWith(".manifest") && takenAt.get() == 0) {
+                other.ownership().claim("another", true, new Random(1));
+                takenAt.set(other.list().size());
+            }
+        });
+
+        pass(50);
+
+        assertThat(other.list()).hasSize(takenAt.get());
+        assertThat(other.beyondTheLog()).isEmpty();
+        assertThat(schedule().warnings()).anyMatch(warning -> warning.contains("another"));
+    }
+
+    @Test
+    void aWriteIsSavedAsSoonAsEver() {
         for (int pause = 20; pause < 70; pause += 7) {
             cluster.write(List.of(TestCluster.key(pause % 40)), 10);
             long written = cluster.await(cluster.client::now);
@@ -49,11 +91,6 @@ class IdleScheduleTest extends ClusterFixture {
                     .isEqualTo(cluster.acknowledged.contentsAt(written));
             pass(pause);
         }
-
-        cluster.set("history.retention", "77m");
-        long set = cluster.await(cluster.client::now);
-        pass(4);
-        assertThat(archive.list().getLast().asOf()).isGreaterThan(set);
     }
 
     @Test

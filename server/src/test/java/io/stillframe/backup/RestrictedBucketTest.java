@@ -40,7 +40,10 @@ class RestrictedBucketTest {
 
             cluster.call(new CreateSchedule(
                     1, TestCluster.URI, null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
-            simulator.runFor(Duration.ofSeconds(20));
+            for (int second = 0; second < 20; second++) {
+                cluster.load(1, 10);
+                simulator.runFor(Duration.ofSeconds(1));
+            }
 
             assertThat(archive.list())
                     .filteredOn(backup -> backup.id().contains("-round0-"))

@@ -2,7 +2,6 @@ package io.stillframe.archive.format;
 
 import static io.stillframe.runtime.Invariants.check;
 
-import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
@@ -32,8 +31,8 @@ public final class DataFileWriter {
     private boolean uploading;
     private boolean spoilt;
 
-    DataFileWriter(Destination destination, String name, @Nullable EncryptionKey key) {
-        this.storer = new FileStorer(destination, key == null);
+    DataFileWriter(FileStorer storer, String name, @Nullable EncryptionKey key) {
+        this.storer = storer;
         this.name = name;
         this.key = key;
     }

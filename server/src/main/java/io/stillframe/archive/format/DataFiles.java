@@ -111,9 +111,17 @@ public final class DataFiles {
 
     /** Every attempt gets a new name, so a node that wakes up late cannot overwrite a file that is in use. */
     public DataFileWriter create(String backupId, String extension, RandomGenerator random) {
-        String name = "%s/%016x%016x.%s"
-                .formatted(Layout.folderOf(backupId), random.nextLong(), random.nextLong(), extension);
-        return new DataFileWriter(destination, name, key);
+        return new DataFileWriter(
+                FileStorer.inMarkedFolder(destination, key == null), nameIn(backupId, extension, random), key);
+    }
+
+    /** For the only file of a backup that has left no mark. It must hold no key or value. */
+    public DataFileWriter createAlone(String backupId, String extension, RandomGenerator random) {
+        return new DataFileWriter(FileStorer.inNewFolder(destination), nameIn(backupId, extension, random), key);
+    }
+
+    private static String nameIn(String backupId, String extension, RandomGenerator random) {
+        return "%s/%016x%016x.%s".formatted(Layout.folderOf(backupId), random.nextLong(), random.nextLong(), extension);
     }
 
     public SectionIndex index(Section section) {

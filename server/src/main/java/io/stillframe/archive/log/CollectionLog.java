@@ -123,23 +123,44 @@ public final class CollectionLog implements Keyring.EarlierKeys {
 
     /** Offers the entry that follows the newest. Only a new reading tells whether it counts. */
     public void append(Entry newest, Entry next) {
-        boolean due = next.added().size() + next.removed().size() > RECENT_MAX;
-        boolean created = next.isDeletion()
-                ? createOnFullDisk(newest, next)
-                : create(due ? checkpoints.write(next, Layout.LOG) : next, Layout.LOG);
+        boolean created =
+                next.isDeletion() ? createOnFullDisk(newest, next) : create(withCheckpointIfDue(next), Layout.LOG);
         // It may have written a number that had been trimmed.
         boolean isLate = requireListed(next) > next.number() + RECENT_MAX;
         if (created && isLate) {
             trim(newest, () -> listedBefore(next.number() + 1));
-        } else if (created && next.number() % RECENT_MAX == 0) {
-            trim(newest, () -> sinceLastTrimming(newest.number() - RECENT_MAX));
+        } else if (created) {
+            trimIfDue(newest);
         }
         if (owesCopy && !next.isDeletion()) {
             returnToCheckpoint(next);
         }
     }
 
-    /** The same for an entry that depends on no other. It is written only where that folder is. */
+    /** In one request. A store that lists in no order may be wrong, and then has the next number taken. */
+    public boolean seemsNewest(Entry entry) {
+        return destination
+                        .firstName(Layout.LOG, name -> numberOf(name) > 0)
+                        .map(CollectionLog::numberOf)
+                        .orElse(0L)
+                == entry.number();
+    }
+
+    /**
+     * Offers the next entry without looking whether it counts, and gives it as it was stored; null if its number was taken.
+     * It does not count if the log has gone on so far since {@code newest} was read that its number was trimmed. So this is
+     * only for an entry whose loss costs no data, or that the caller then finds to be the newest.
+     */
+    public @Nullable Entry appendUnconfirmed(Entry newest, Entry next) {
+        Entry stored = withCheckpointIfDue(next);
+        if (!create(stored, Layout.LOG)) {
+            return null;
+        }
+        trimIfDue(newest);
+        return stored;
+    }
+
+    /** As {@link #append}, for an entry that depends on no other. It is written only where that folder is. */
     public void begin(Entry index, String requiredFolder) {
         Entry entry = index.added().size() > RECENT_MAX ? checkpoints.write(index, requiredFolder) : index;
         // Or a writer that may read no checkpoint would begin the log anew for ever.
@@ -176,6 +197,19 @@ public final class CollectionLog implements Keyring.EarlierKeys {
                 return faults;
             }
             earlier = faults;
+        }
+    }
+
+    private Entry withCheckpointIfDue(Entry entry) {
+        return entry.added().size() + entry.removed().size() > RECENT_MAX
+                ? checkpoints.write(entry, Layout.LOG)
+                : entry;
+    }
+
+    /** Call it once the entry after this one has been created. */
+    private void trimIfDue(Entry read) {
+        if ((read.number() + 1) % RECENT_MAX == 0) {
+            trim(read, () -> sinceLastTrimming(read.number() - RECENT_MAX));
         }
     }
 

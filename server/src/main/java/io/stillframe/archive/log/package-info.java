@@ -6,7 +6,7 @@
  *   <li>An entry holds the whole state: a checkpoint's parts by name, and all that has changed since. So only the highest
  *       number is ever read, and nothing is replayed.
  *   <li>The highest entry is never deleted. A stale writer can create a trimmed number again, but nobody reads that, and
- *       it learns so because a write counts only once a new reading shows its effect.
+ *       it learns so because a write counts only once a new reading shows its effect. The one exception is a round without data.
  *   <li>Every file is stored under two names, and no name is written twice.
  * </ul>
  *

@@ -2,7 +2,6 @@ package io.stillframe.backup.continuous;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.Consumer;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.RoundId;
@@ -17,6 +16,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,9 +51,6 @@ public final class ContinuousBackup implements AutoCloseable {
     /** A round ends this far back, since a node can call a range quiet only for a time that it knows to have passed. */
     private static final Duration SETTLED = Duration.ofMillis(100);
 
-    /** An idle cluster's few rounds are folded before the schedule takes that for overdue, at twice {@link #BACKLOG_MAX}. */
-    private static final Duration IDLE_FOLD = Duration.ofMinutes(8);
-
     /** What the rounds need of their schedule. */
     public interface Host {
         Reach reach();
@@ -62,8 +59,8 @@ public final class ContinuousBackup implements AutoCloseable {
 
         Configuration configuration();
 
-        /** When something other than a write last needed rounds, as a restore or a merge does; or 0. */
-        long lastAwaitedAt();
+        /** The time of the newest backup that a job of the schedule has made. */
+        long lastSuccess();
 
         /** The collection cannot restore the newest round, which an incremental or a full backup must mend. */
         void onGap();
@@ -103,16 +100,22 @@ public final class ContinuousBackup implements AutoCloseable {
             host.onGap();
         }
 
-        void start(long from, long asOf, Supplier<CompletableFuture<?>> first, Consumer<RoundExport> onSaved) {
+        void start(
+                long from,
+                long asOf,
+                @Nullable RoundId ifEmpty,
+                Supplier<CompletableFuture<?>> first,
+                Consumer<RoundExport> onSaved) {
             RoundId id = new RoundId(term.cluster().clusterId(), number, from, asOf);
             RoundExport round = new RoundExport(term, times, collection, schedule, id, serials, setbacks);
+            boolean followsPause = number == 0 && nowNanos() - startedAtNanos >= 2 * PERIOD.toNanos();
             running = round;
             startedFrom = from;
             endsAt = asOf;
             startedAtNanos = nowNanos();
             Futures.attempt(() -> first.get()
                             .thenComposeAsync(
-                                    _ -> round.run(host.configuration(), () -> onGap(round)),
+                                    _ -> round.run(host.configuration(), ifEmpty, () -> onGap(round)),
                                     term.cluster().loop()))
                     .whenCompleteAsync(
                             (_, failure) -> {
@@ -125,6 +128,10 @@ public final class ContinuousBackup implements AutoCloseable {
                                         onSaved.accept(round);
                                     } else if (!Objects.equals(trouble, earlier)) {
                                         host.onTrouble();
+                                    }
+                                    if (failure != null && earlier == null && followsPause) {
+                                        // The time that the promise leaves for a second try has gone.
+                                        startedAtNanos -= PERIOD.toNanos();
                                     }
                                 }
                             },
@@ -162,6 +169,8 @@ public final class ContinuousBackup implements AutoCloseable {
     private final Level shortest;
     private final Level wider;
     private final Idleness idleness;
+    private long lastSuccess;
+    private long lookedAt;
     private boolean closed;
     private boolean deleting;
     private @Nullable String deletingTrouble;
@@ -188,7 +197,7 @@ public final class ContinuousBackup implements AutoCloseable {
         readBacks = new ReadBacks(term, crew, schedule, "folding");
         shortest = new Level(0);
         wider = new Level(1);
-        idleness = new Idleness(term, host);
+        idleness = new Idleness(term, times);
     }
 
     public Location location() {
@@ -206,30 +215,25 @@ public final class ContinuousBackup implements AutoCloseable {
         }
         shortest.stopIfNeedless(reach.saved());
         wider.stopIfNeedless(reach.folded());
-        boolean idle = idleness.isIdleAt(reach.saved());
-        if (idle && asOf - reach.saved() < Idleness.ROUND_EVERY.toNanos()) {
-            idleness.askIfDue(reach.saved(), asOf);
-        } else if (shortest.isFree() && asOf > reach.saved()) {
-            shortest.start(reach.saved(), asOf, () -> times.useForRound(asOf), round -> {
-                idleness.onRound(asOf, round.foundChanges());
-                host.save(host.reach().withSaved(asOf));
-            });
+        if (lastSuccess != host.lastSuccess() && shortest.running == null) {
+            lastSuccess = host.lastSuccess();
+            // Empty rounds are ahead of the job, so it does not move the fold.
+            deletedAtFold = idleness.beginAnew() ? 0 : deletedAtFold;
         }
-        if (wider.isFree() && reach.saved() - reach.folded() >= (idle ? IDLE_FOLD.toNanos() : foldNanos)) {
+        if (shortest.isFree() && asOf > reach.saved() && !idleness.putsOff(reach.saved(), asOf)) {
+            startShortest(reach, asOf);
+        }
+        if (wider.isFree() && reach.saved() - reach.folded() >= foldNanos) {
             wider.start(
                     reach.folded(),
                     reach.saved(),
+                    null,
                     () -> CompletableFuture.completedFuture(true),
                     _ -> host.save(host.reach().atLeast(reach.saved())));
         }
         if (!deleting && reach.folded() != deletedAtFold) {
             deleteFolded(reach.folded());
         }
-    }
-
-    /** Up to this time all that has changed is saved, though no round may reach it; or 0. */
-    public long quietThrough() {
-        return idleness.quietThrough();
     }
 
     /** What keeps the newest changes from being saved, if anything is known to. */
@@ -253,6 +257,22 @@ public final class ContinuousBackup implements AutoCloseable {
         closed = true;
         readBacks.close();
         collection.close();
+    }
+
+    private void startShortest(Reach reach, long asOf) {
+        RoundId ifEmpty = idleness.emptyRound(reach, asOf);
+        shortest.start(reach.saved(), asOf, ifEmpty, () -> times.useForRound(asOf), round -> {
+            RoundId empty = round.savedAsEmpty() ? ifEmpty : null;
+            idleness.onSaved(reach.saved(), asOf, round.foundChanges(), empty);
+            Reach before = host.reach();
+            Reach after = empty != null && empty.level() > 0 ? before.atLeast(asOf) : before.withSaved(asOf);
+            // Empty rounds delete those that they replace.
+            deletedAtFold = deletedAtFold == before.folded() ? after.folded() : deletedAtFold;
+            host.save(after);
+            if (empty != null && after.folded() - lookedAt >= foldNanos) {
+                lookForDamage(after.folded());
+            }
+        });
     }
 
     /** What the newest fold replaced stays until the next one, for those who are reading it. */
@@ -284,6 +304,7 @@ public final class ContinuousBackup implements AutoCloseable {
     }
 
     private void lookForDamage(long folded) {
+        lookedAt = folded;
         String clusterId = term.cluster().clusterId();
         collection
                 .call(archive -> archive.coverage().newestSound(clusterId, folded))

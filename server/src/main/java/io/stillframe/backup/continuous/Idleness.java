@@ -1,71 +1,89 @@
 package io.stillframe.backup.continuous;
 
-import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.RoundId;
+import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells when rounds would be empty. Each costs dozens of requests that a bucket charges for, so an idle cluster is only asked
- * for changes, as often as rounds would run. Being wrong here delays a round, and never leaves anything out of one. See
- * journal/idle-rounds.md.
+ * Plans the rounds of a cluster in which nothing changes, since a bucket charges for each request. They come less often. Each
+ * begins where the first did, and so replaces all before it, which leaves nothing to fold. See journal/idle-rounds.md.
  */
 final class Idleness {
-    /** An idle cluster still gets a round this often, which shows standbys and operators that backups work. */
-    static final Duration ROUND_EVERY = Duration.ofMinutes(1);
+    /** As rarely as the promise of ten seconds allows. The cluster is asked for changes as often as ever. */
+    private static final Duration ROUND_EVERY = Duration.ofSeconds(8);
 
-    /** Rounds go on for so long after the last change, since the moments just after one are those that people ask for. */
-    private static final Duration AFTER = Duration.ofSeconds(10);
+    /** The moments just after a change are those that people ask for. */
+    private static final Duration SLOW_AFTER = Duration.ofSeconds(10);
 
     private final Term term;
-    private final ContinuousBackup.Host host;
-    private Configuration configuration;
-    private long activeAt;
-    private long quietThrough;
+    private final ReadTimes times;
+
+    /** The rounds from the one time to the other found no change. They are equal if the last found some. */
+    private long quietFrom;
+
+    private long quietTo;
+    private @Nullable RoundId lastEmpty;
     private long askedAt;
-    private boolean asking;
+    private boolean sawChanges;
 
-    Idleness(Term term, ContinuousBackup.Host host) {
+    Idleness(Term term, ReadTimes times) {
+        this.times = times;
         this.term = term;
-        this.host = host;
-        configuration = host.configuration();
-        activeAt = term.time();
     }
 
-    /** Whether nothing is known to have changed since shortly before the time that is saved. */
-    boolean isIdleAt(long saved) {
-        return saved - activeAt >= AFTER.toNanos();
-    }
-
-    /** Up to this time, all that has changed is saved. */
-    long quietThrough() {
-        return quietThrough;
-    }
-
-    /** A round that ends at this time is saved. */
-    void onRound(long asOf, boolean foundChanges) {
-        askedAt = Math.max(askedAt, asOf);
-        note(asOf, foundChanges);
-    }
-
-    /** Call it in place of starting a round. */
-    void askIfDue(long saved, long asOf) {
-        if (asking || asOf - askedAt < ContinuousBackup.PERIOD.toNanos()) {
-            return;
+    /** Whether the round that is due may be put off. If so, it looks whether that is still true. */
+    boolean putsOff(long saved, long asOf) {
+        if (!isIdle()
+                || quietTo - quietFrom < SLOW_AFTER.toNanos()
+                || asOf - saved >= ROUND_EVERY.toNanos()
+                || overlapsRestore(times, saved, asOf)) {
+            return false;
         }
-        asking = true;
-        askedAt = asOf;
-        ChangeSurvey.changedSpans(term, saved, asOf).whenComplete((changed, failure) -> {
-            asking = false;
-            note(asOf, failure != null || !changed.isEmpty());
-            if (isIdleAt(saved)) {
-                quietThrough = asOf;
-            }
-        });
+        if (asOf - askedAt >= ContinuousBackup.PERIOD.toNanos()) {
+            askedAt = asOf;
+            ChangeSurvey.changedSpans(term, saved, asOf).thenAccept(changed -> sawChanges |= !changed.isEmpty());
+        }
+        return true;
     }
 
-    private void note(long asOf, boolean keysChanged) {
-        Configuration present = host.configuration();
-        activeAt = Math.max(activeAt, keysChanged || !present.equals(configuration) ? asOf : host.lastAwaitedAt());
-        configuration = present;
+    /** What the next round is if it finds no change. Null if it probably will. */
+    @Nullable
+    RoundId emptyRound(Reach reach, long asOf) {
+        if (!isIdle()) {
+            return null;
+        }
+        boolean goesOn = reach.saved() == quietTo;
+        int level = (goesOn ? quietFrom : reach.saved()) <= reach.folded() ? 1 : 0;
+        long from = goesOn && lastEmpty != null && lastEmpty.level() == level
+                ? lastEmpty.from()
+                : level == 1 ? reach.folded() : reach.saved();
+        return new RoundId(term.cluster().clusterId(), level, from, asOf);
+    }
+
+    /** A round has saved the time between the two, as the empty one if that is given. */
+    void onSaved(long from, long asOf, boolean foundChanges, @Nullable RoundId empty) {
+        quietFrom = foundChanges ? asOf : from == quietTo ? quietFrom : from;
+        quietTo = asOf;
+        lastEmpty = empty;
+        askedAt = asOf;
+        sawChanges = false;
+    }
+
+    /** Has the next empty round begin at the end of the last, so that an incremental can replace that. Says if there was one. */
+    boolean beginAnew() {
+        boolean hadRounds = lastEmpty != null;
+        lastEmpty = null;
+        return hadRounds;
+    }
+
+    static boolean overlapsRestore(ReadTimes times, long from, long asOf) {
+        return times.restoresDuring(from, asOf).stream()
+                .anyMatch(restore -> restore.window().last() >= from);
+    }
+
+    private boolean isIdle() {
+        return quietFrom < quietTo && !sawChanges;
     }
 }

@@ -1,5 +1,7 @@
 package io.stillframe.backup.continuous;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.stillframe.archive.ChainBroken;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Configuration;
@@ -21,6 +23,8 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
@@ -61,6 +65,7 @@ final class RoundExport {
     private final List<Piece> pieces = new ArrayList<>();
     private @Nullable ExtentDispatcher dispatcher;
     private boolean stopped;
+    private boolean savedAsEmpty;
 
     RoundExport(
             Term term,
@@ -82,20 +87,75 @@ final class RoundExport {
     /**
      * Completes once the manifest is stored. Its time must have been {@linkplain ReadTimes#useForRound committed}. A
      * round that has nothing to follow could not be restored, so it calls {@code onGap} and fails instead.
+     *
+     * @param ifEmpty what to publish in its place if nothing has changed. Nothing did between the two rounds' starts
      */
-    CompletableFuture<Void> run(Configuration configuration, Runnable onGap) {
+    CompletableFuture<Void> run(Configuration configuration, @Nullable RoundId ifEmpty, Runnable onGap) {
+        CompletableFuture<List<Span>> changed = ChangeSurvey.changedSpans(term, id.from(), id.asOf());
+        if (ifEmpty == null) {
+            return run(configuration, changed, onGap);
+        }
+        return changed.thenCompose(
+                        spans -> spans.isEmpty() ? publishEmpty(ifEmpty, configuration) : completedFuture(false))
+                .exceptionally(_ -> false)
+                .thenCompose(published -> {
+                    savedAsEmpty = published;
+                    return published || stopped ? CompletableFuture.allOf() : run(configuration, changed, onGap);
+                });
+    }
+
+    /** Whether it is complete, under the id that it was given for that case. */
+    boolean savedAsEmpty() {
+        return savedAsEmpty;
+    }
+
+    /** Of one that is complete. */
+    boolean foundChanges() {
+        return pieces.stream().anyMatch(piece -> piece.section() != null) || overlapsRestore(id);
+    }
+
+    /** A read of the first key seals its range, as the export of the {@linkplain #withAnchor anchor} does. */
+    private CompletableFuture<Boolean> publishEmpty(RoundId empty, Configuration configuration) {
+        if (overlapsRestore(empty) || stopped) {
+            return completedFuture(false);
+        }
+        BackupSpec spec = specOf(empty, configuration);
+        RandomGenerator random = new SplittableRandom(term.random().nextLong());
+        return term.sender()
+                .apply(new Request.Get(List.of(ANCHOR.end()), empty.asOf()))
+                .thenComposeAsync(
+                        answer -> answer instanceof Response.Values && !stopped
+                                ? collection.call(archive -> archive.emptyRounds()
+                                        .publish(spec, collection.location().id(), random))
+                                : completedFuture(false),
+                        term.cluster().loop());
+    }
+
+    private boolean overlapsRestore(RoundId round) {
+        return Idleness.overlapsRestore(times, round.from(), round.asOf());
+    }
+
+    private BackupSpec specOf(RoundId round, Configuration configuration) {
+        return new BackupSpec(
+                round.toString(),
+                round.clusterId(),
+                Kind.INCREMENTAL,
+                round.from(),
+                round.asOf(),
+                times.restoresDuring(round.from(), round.asOf()),
+                configuration);
+    }
+
+    private CompletableFuture<Void> run(
+            Configuration configuration, CompletableFuture<List<Span>> changed, Runnable onGap) {
         long from = id.from();
         long asOf = id.asOf();
         RandomGenerator random = new SplittableRandom(term.random().nextLong());
         List<Portion> portions = times.portions(Selection.changes(from, asOf));
-        List<RunningRestore> restores = times.restoresDuring(from, asOf);
-        BackupSpec spec = new BackupSpec(
-                id.toString(), term.cluster().clusterId(), Kind.INCREMENTAL, from, asOf, restores, configuration);
-        CompletableFuture<List<Span>> changed =
-                ChangeSurvey.changedSpans(term, from, asOf).thenApply(RoundExport::withAnchor);
+        BackupSpec spec = specOf(id, configuration);
         return mark(random)
                 .thenCompose(_ -> changed)
-                .thenCompose(spans -> export(portions, spans, restores))
+                .thenCompose(spans -> export(portions, withAnchor(spans), spec.restoresRunning()))
                 .thenCompose(_ -> collection.run(archive -> archive.publishInChain(spec, List.of(), pieces, random)))
                 .exceptionallyCompose(failure -> {
                     if (!(Futures.unwrap(failure) instanceof ChainBroken)) {
@@ -105,11 +165,6 @@ final class RoundExport {
                     return Futures.failed(
                             ErrorCode.UNAVAILABLE, "a backup to replace those that were deleted or damaged");
                 });
-    }
-
-    /** Of one that is complete. */
-    boolean foundChanges() {
-        return pieces.stream().anyMatch(piece -> piece.section() != null);
     }
 
     @Nullable

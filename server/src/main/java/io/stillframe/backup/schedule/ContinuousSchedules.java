@@ -1,6 +1,5 @@
 package io.stillframe.backup.schedule;
 
-import io.stillframe.backup.jobs.Order;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
@@ -108,10 +107,10 @@ final class ContinuousSchedules {
         }
     }
 
-    /** The age of the newest moment whose state is saved. If there is none, the schedule's own age. Null unless it is continuous and has had a backup. */
+    /** The age of the newest moment that can be restored. If none can, the schedule's own age. Null unless it is continuous and has had a backup. */
     @Nullable
     Double lagSeconds(Schedule schedule) {
-        long restorable = savedThrough(schedule);
+        long restorable = restorableTo(schedule);
         long newest = restorable == 0 ? schedule.createdAt() : restorable;
         return schedule.continuous() && schedule.lastSuccess() > 0
                 ? (Double) (TimeUnit.NANOSECONDS.toMillis(Math.max(0, term.time() - newest)) / 1e3)
@@ -123,11 +122,9 @@ final class ContinuousSchedules {
         return schedule.lastSuccess() == 0 ? 0 : Math.max(schedule.lastSuccess(), restorableTo(schedule));
     }
 
-    /** The newest moment whose state is saved without damage, or 0. In an idle cluster that is later than the last round. */
-    long savedThrough(Schedule schedule) {
-        ContinuousBackup rounds = running.get(schedule.id());
-        return restorableTo.getOrDefault(
-                schedule.id(), Math.max(lastSuccess(schedule), rounds == null ? 0 : rounds.quietThrough()));
+    /** The same, unless the collection has shown that to rest on damage. */
+    long newestRestorable(Schedule schedule) {
+        return restorableTo.getOrDefault(schedule.id(), lastSuccess(schedule));
     }
 
     /** Its rounds go on at once, with the schedule as it is now. */
@@ -207,8 +204,9 @@ final class ContinuousSchedules {
                     }
 
                     @Override
-                    public long lastAwaitedAt() {
-                        return store.mergeOf(started) != null ? term.time() : lastJobByOperatorAt();
+                    public long lastSuccess() {
+                        return Objects.requireNonNullElse(store.find(id), started)
+                                .lastSuccess();
                     }
 
                     @Override
@@ -232,13 +230,6 @@ final class ContinuousSchedules {
                         store.doubt(id);
                     }
                 });
-    }
-
-    private long lastJobByOperatorAt() {
-        return coordinator.all().stream()
-                .filter(job -> job.order().schedule() == Order.BY_OPERATOR && !job.paused())
-                .mapToLong(job -> job.outcome() == null ? term.time() : job.outcome().at())
-                .reduce(0, Math::max);
     }
 
     private boolean hasFullSince(Location collection, long time) {

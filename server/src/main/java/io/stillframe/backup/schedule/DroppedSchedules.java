@@ -3,7 +3,6 @@ package io.stillframe.backup.schedule;
 import io.stillframe.backup.jobs.Sighting;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.environment.Feature;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import java.util.Comparator;
@@ -53,7 +52,7 @@ final class DroppedSchedules {
 
     /** Adds to the commit that drops the schedule. The one that reached least far makes room. */
     void add(long schedule, Sighting reached, Changes changes) {
-        if (reached.asOf() == 0 || !term.cluster().hasReached(Release.V0_7_1)) {
+        if (reached.asOf() == 0) {
             return;
         }
         table.rows().entrySet().stream()

@@ -48,7 +48,7 @@ final class Lapses {
 
     /** For how long a backup has been due that would be later than all that the schedule can restore. */
     double overdueSeconds(Schedule schedule) {
-        long newest = continuous.savedThrough(schedule);
+        long newest = continuous.newestRestorable(schedule);
         long since = Math.max(newest > 0 ? newest : beganAt(schedule), schedule.retimedAt());
         long due = schedule.continuous() || (newest == 0 && schedule.createdAt() == 0)
                 ? since

@@ -20,7 +20,6 @@ import io.stillframe.backup.schedule.Schedule.Series;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.environment.Feature;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.Call;
@@ -68,8 +67,7 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<ScheduleInfo> create(AddSchedule call) {
-        Location location = Location.parse(call.uri(), call.options().keyFile())
-                .knownToAll(term.cluster().hasReached(Release.V0_7_0));
+        Location location = Location.parse(call.uri(), call.options().keyFile());
         term.requireTime();
         requireSensible(Schedule.starting(0, 0, term.time(), location, call.options()), ScheduleOptions.DEFAULTS);
         Schedule earlier = madeEarlier(call, location);

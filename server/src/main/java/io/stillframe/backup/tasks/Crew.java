@@ -2,7 +2,6 @@ package io.stillframe.backup.tasks;
 
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.NodeStatus;
 import java.util.Collection;
 import java.util.List;
@@ -67,9 +66,8 @@ public final class Crew {
         }
     }
 
-    /** An earlier release knows no tasks, and its collections have no use for any. */
     List<Hand> hands() {
-        if ((workers != null && !workers.areKnown()) || !term.cluster().hasReached(Release.V0_7_0)) {
+        if (workers != null && !workers.areKnown()) {
             return List.of();
         }
         List<Hand> live = workers == null ? List.of() : workers.hands();
