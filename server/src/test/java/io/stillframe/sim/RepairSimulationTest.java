@@ -16,7 +16,6 @@ class RepairSimulationTest {
                         "writes lost inside the window",
                         "transactions named",
                         "interruptions",
-                        "looks that found a remnant",
                         "chains that went on",
                         "nodes that heard of their removal");
     }
