@@ -94,7 +94,7 @@ public record Write(
         return !anyKey(key -> !span.contains(key));
     }
 
-    /** Whether it has anything, other than keys of several groups, that version 0.6.0 does not know. */
+    /** Whether it needs the extended form on the wire. */
     public boolean hasNewFields() {
         for (Condition condition : conditions) {
             if (condition instanceof Condition.AtLeast) {
@@ -104,17 +104,7 @@ public record Write(
         return hasDeadline() || anchor != null || !scans.isEmpty() || hasNewSteps();
     }
 
-    /** Whether it is refused until every node runs 0.7.0. */
-    public boolean needsUpgrade() {
-        return hasNewFields() || crossesGroups();
-    }
-
-    /** What its caller is told then. */
-    public ErrorCode codeBeforeUpgrade() {
-        return crossesGroups() ? ErrorCode.CROSSGROUP : ErrorCode.ERR;
-    }
-
-    boolean hasNewSteps() {
+    private boolean hasNewSteps() {
         for (int i = 0; i < steps.size(); i++) {
             Step step = steps.get(i);
             boolean isOld = step instanceof Step.Set set

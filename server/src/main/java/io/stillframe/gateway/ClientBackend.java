@@ -95,14 +95,8 @@ record ClientBackend(
         return client.scan(span, asOf, limit, direction);
     }
 
-    /** A write that needs the upgrade is refused here. If it went to a leader that then died, no other could settle it. */
     @Override
     public CompletableFuture<Response.Written> write(Write write) {
-        if (local.awaitsUpgrade() && write.needsUpgrade()) {
-            return Futures.failed(
-                    write.codeBeforeUpgrade(),
-                    Response.Failure.needsUpgrade(write).message());
-        }
         return client.writeFor(goneNanos, write);
     }
 

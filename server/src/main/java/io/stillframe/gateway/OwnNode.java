@@ -18,7 +18,4 @@ public interface OwnNode {
 
     /** See {@link Backend#historyTag}. */
     int historyTag();
-
-    /** Whether the metadata leader has told this node that some node still runs 0.6.0. */
-    boolean awaitsUpgrade();
 }

@@ -2,7 +2,6 @@ package io.stillframe.meta;
 
 import io.stillframe.access.AuditLog;
 import io.stillframe.environment.Feature;
-import io.stillframe.environment.Release;
 import io.stillframe.environment.Tuning;
 import io.stillframe.history.Branches;
 import io.stillframe.history.Tags;
@@ -36,17 +35,8 @@ public interface Cluster {
     /** The last settings that this node heard of, kept through restarts. */
     Settings settings();
 
-    /**
-     * Whether every node runs that {@link Release} or a later one, so that its new messages and log entries may be used.
-     * Once true it stays so, and through restarts once it is saved. Nodes learn it at different times, and the metadata
-     * leader knows what the rows that it found say. Any thread may ask.
-     */
-    boolean hasReached(int release);
-
-    /** Whether the upgrade that turns the feature on has been finalized. Any thread may ask. */
-    default boolean has(Feature feature) {
-        return hasReached(feature.release());
-    }
+    /** Whether the upgrade that turns the feature on has been finalized. Once true it stays so. Any thread may ask. */
+    boolean has(Feature feature);
 
     /** As this node last heard of them. Any thread may ask. */
     default Branches branches() {
@@ -57,9 +47,6 @@ public interface Cluster {
     default Tags tags() {
         return has(Feature.HISTORY_LEDGER) ? branches().tags() : Tags.NONE;
     }
-
-    /** Whether the metadata leader has answered this node since its start. Until then its view may be old. Any thread may ask. */
-    boolean hasNews();
 
     /** Calls the listener now, and after every change. */
     void watchSettings(Consumer<Settings> listener);

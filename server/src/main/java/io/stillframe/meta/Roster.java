@@ -1,5 +1,6 @@
 package io.stillframe.meta;
 
+import io.stillframe.environment.Feature;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -65,6 +66,11 @@ public final class Roster {
 
     public Settings settings() {
         return settings;
+    }
+
+    /** See {@link Cluster#has}. */
+    public boolean has(Feature feature) {
+        return hasReached(feature.release());
     }
 
     /** Whether the cluster has reached that step of {@code Release}. */

@@ -139,11 +139,6 @@ public final class Node implements Self, OwnNode {
     }
 
     @Override
-    public boolean awaitsUpgrade() {
-        return false;
-    }
-
-    @Override
     public boolean refusesPreviousRelease() {
         return files.refusesPreviousRelease();
     }

@@ -115,7 +115,7 @@ record Replicas(
                 courier,
                 diskAge != DiskAge.CURRENT,
                 disk.spareBytes(),
-                roster::hasReached,
+                roster::has,
                 listener));
         // A doubt that has outlasted a restart may have been that of a copy.
         DiskAge assumedAge = resumesDoubt ? DiskAge.COPIED : diskAge;

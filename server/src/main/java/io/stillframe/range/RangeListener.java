@@ -17,11 +17,6 @@ public interface RangeListener {
     /** A peer has seen this node further on than its disk is. It must set its data aside and rejoin as new. */
     void onStaleDisk(String evidence);
 
-    /** Whether the metadata leader has said, since this node's start, that some node still runs 0.6.0. */
-    default boolean awaitsUpgrade() {
-        return false;
-    }
-
     /** Whether the node started with saved timelines. They bind it only a moment after its replicas have begun to run. */
     default boolean hasSavedTimelines() {
         return false;

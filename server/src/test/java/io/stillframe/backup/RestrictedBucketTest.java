@@ -1,14 +1,12 @@
 package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MockS3;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
-import io.stillframe.backup.work.Location;
 import io.stillframe.sim.Simulator;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,16 +14,6 @@ import org.junit.jupiter.api.Test;
 
 class RestrictedBucketTest {
     private final Simulator simulator = new Simulator(1);
-
-    @Test
-    void newOptionsWaitForTheUpgrade() {
-        Location encrypting = Location.parse("s3://backups/prod?sse=AES256", null);
-        Location plain = Location.parse("s3://backups/prod?region=r", null);
-
-        assertThatThrownBy(() -> encrypting.knownToAll(false)).hasMessageContaining("once every node runs");
-        assertThat(encrypting.knownToAll(true)).isEqualTo(encrypting);
-        assertThat(plain.knownToAll(false)).isEqualTo(plain);
-    }
 
     @Test
     void roundsGoOnWithAKeyThatMayNotDeleteAndStatusNamesTheBucketsRules() throws IOException {

@@ -8,7 +8,6 @@ import io.stillframe.KnownIssue;
 import io.stillframe.audit.DifferingReplicas.TrustReplica;
 import io.stillframe.audit.DifferingReplicas.TrustUncompared;
 import io.stillframe.audit.Mismatches;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
@@ -484,33 +483,6 @@ class RunningHashTest {
         assertThatThrownBy(cluster::status).hasMessageContaining("trust --uncompared --node " + leader);
         cluster.call(new TrustUncompared(leader));
         assertThat(cluster.status().metaVoters()).contains(leader, empty);
-    }
-
-    @Test
-    void comparingBeginsOnceTheLastNodeIsUpgraded() {
-        cluster = new TestCluster();
-        List.of("", "", "").forEach(cluster::add);
-        TestNode last = cluster.nodes.getLast();
-        last.release = Release.V0_7_0;
-        cluster.nodes.forEach(TestNode::start);
-        cluster.runFor(Duration.ofSeconds(1));
-        cluster.send(cluster.nodes.getFirst(), new Admin.Init());
-        cluster.awaitServing();
-        prepare();
-        assertThat(cluster.result(ranges(1).replicas())).allMatch(replica -> replica.appliedHash() == 0);
-
-        last.kill();
-        last.release = Release.CURRENT;
-        last.start();
-        for (int i = 0; i < 100; i++) {
-            cluster.put("m/other", "during the upgrade");
-            cluster.runFor(Duration.ofMillis(100));
-        }
-        assertThat(accused()).isEmpty();
-        misapplyOn(2);
-
-        within(SOON, () -> !serves(2));
-        requireRepairOf(2, "11");
     }
 
     private void start(int nodes) {

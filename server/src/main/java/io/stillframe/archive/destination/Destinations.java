@@ -16,11 +16,6 @@ public final class Destinations {
                 : DirectoryName.parse(uri).toString();
     }
 
-    /** Whether a node of version 0.6.0 would refuse the URI. */
-    public static boolean hasNewOptions(String normalized) {
-        return S3Location.isS3(normalized) && S3Location.parse(normalized).hasNewOptions();
-    }
-
     /** Does the slow part of S3's first use, without a network. It takes seconds, and a node does it as it starts. */
     public static void rehearse() {
         try {

@@ -76,11 +76,6 @@ record S3Location(
                 uri);
     }
 
-    /** Whether it has an option that version 0.6.0 refuses. */
-    boolean hasNewOptions() {
-        return profile != null || encryption != null || versionsAt != null;
-    }
-
     /** Null unless the text is a URL with no room for a secret. */
     static @Nullable URI endpointIn(String text) {
         try {

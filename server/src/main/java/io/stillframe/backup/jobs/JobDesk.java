@@ -12,7 +12,6 @@ import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Renaming;
-import io.stillframe.environment.Release;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -78,7 +77,6 @@ final class JobDesk {
                 call.requestId(),
                 call.incremental() ? JobKind.INCREMENTAL : JobKind.FULL,
                 Location.parse(call.uri(), call.keyFile())
-                        .knownToAll(term.cluster().hasReached(Release.V0_7_0))
                         .withTakeOver(call.takeOver())
                         .withPace(call.pace())
                         .withFingerprint(call.fingerprint()),
@@ -102,11 +100,6 @@ final class JobDesk {
     }
 
     private Order orderFor(JobCalls.StartRestore call, RestoreMode mode, @Nullable Renaming renaming) {
-        if ((renaming != null || mode == RestoreMode.DRY_RUN) && !term.cluster().hasReached(Release.V0_7_0)) {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "--into and --dry-run need every node to run this release. Finish the upgrade first");
-        }
         if (mode == RestoreMode.FOLLOW && call.asOf() != JobCalls.NEWEST) {
             throw new StillframeException(
                     ErrorCode.ERR, "--follow goes on to the newest state, so it takes no --as-of");
@@ -119,9 +112,8 @@ final class JobDesk {
         if (call.prefix().length() > Limits.KEY_BYTES_MAX) {
             throw new StillframeException(ErrorCode.TOOLARGE, "the prefix is longer than any key");
         }
-        Location location = Location.parse(call.uri(), call.keyFile())
-                .knownToAll(term.cluster().hasReached(Release.V0_7_0))
-                .withCluster(call.cluster());
+        Location location = Location.parse(call.uri(), call.keyFile()).withCluster(call.cluster());
+
         Span span = Span.ofPrefix(renaming == null ? call.prefix() : renaming.to());
         return new Order(
                 call.requestId(),

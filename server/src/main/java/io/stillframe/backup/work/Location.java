@@ -49,16 +49,6 @@ public record Location(
         }
     }
 
-    /** A node of version 0.6.0 could not open a URI with a newer option, so one is refused until all are upgraded. */
-    public Location knownToAll(boolean upgraded) {
-        if (!upgraded && Destinations.hasNewOptions(uri)) {
-            throw new StillframeException(
-                    ErrorCode.UNAVAILABLE,
-                    "S3 options other than endpoint and region work once every node runs version 0.7.0");
-        }
-        return this;
-    }
-
     public boolean isSameCollection(Location other) {
         return uri.equals(other.uri) || (id != null && id.equals(other.id));
     }

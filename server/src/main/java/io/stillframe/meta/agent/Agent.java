@@ -1,6 +1,7 @@
 package io.stillframe.meta.agent;
 
 import io.stillframe.access.AuditLog;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
@@ -194,11 +195,6 @@ public final class Agent implements Cluster, AutoCloseable {
         return callLeader(new Internal.TakeRangeId()).thenApply(Internal.RangeId::id);
     }
 
-    @Override
-    public boolean hasNews() {
-        return firstNews.isDone();
-    }
-
     /** Completes when the metadata leader first answers this node. */
     public CompletableFuture<Void> firstNews() {
         return firstNews.copy();
@@ -268,8 +264,8 @@ public final class Agent implements Cluster, AutoCloseable {
     }
 
     @Override
-    public boolean hasReached(int release) {
-        return roster.hasReached(release);
+    public boolean has(Feature feature) {
+        return roster.has(feature);
     }
 
     @Override

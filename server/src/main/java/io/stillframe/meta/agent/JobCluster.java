@@ -1,6 +1,7 @@
 package io.stillframe.meta.agent;
 
 import io.stillframe.access.AuditLog;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Tuning;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
@@ -93,13 +94,8 @@ final class JobCluster implements Cluster, JobHost, AutoCloseable {
     }
 
     @Override
-    public boolean hasNews() {
-        return agent.hasNews();
-    }
-
-    @Override
-    public boolean hasReached(int release) {
-        return agent.hasReached(release);
+    public boolean has(Feature feature) {
+        return agent.has(feature);
     }
 
     @Override

@@ -14,6 +14,4 @@ public interface JobHost {
 
     /** Starts something on the control loop, and gives its outcome on the jobs' loop. */
     <R> CompletableFuture<R> ask(Supplier<CompletableFuture<R>> action);
-
-    boolean hasReached(int release);
 }

@@ -312,7 +312,7 @@ public final class Parcels implements ParcelPost {
                 return false;
             } else {
                 parcel.stage = Stage.KEPT;
-                replica.propose(command.encode(node.logForm()), this::onOutcome);
+                replica.propose(command.encode(), this::onOutcome);
             }
             return true;
         }

@@ -15,7 +15,6 @@ import io.stillframe.range.replica.Messenger;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.state.Applied;
-import io.stillframe.range.state.LogForm;
 import io.stillframe.range.state.Trust;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,9 +128,7 @@ public final class Comparisons {
 
     /** Says, now or later, whether this leader's state at an index that it has applied may be copied to the target. */
     public void vouchForCopy(Replica replica, long index, int target, Consumer<Standing> then) {
-        if (node.logForm() == LogForm.POSITIONAL) {
-            then.accept(Standing.CONFIRMED);
-        } else if (!takesPart(replica)) {
+        if (!takesPart(replica)) {
             then.accept(Standing.REFUSED);
         } else {
             Comparison comparison = of(replica, replica.appliedIndex());
@@ -157,7 +154,7 @@ public final class Comparisons {
 
     /** This node has no replica of the range. It abstains, unless it has a parent that can still apply the split. */
     public void onAbsent(int from, long rangeId, @Nullable Replica parent) {
-        if (node.logForm() == LogForm.TAGGED && (parent == null || parent.isStalled())) {
+        if (parent == null || parent.isStalled()) {
             messenger.send(from, HashAnswer.abstaining(rangeId));
         }
     }
@@ -253,9 +250,7 @@ public final class Comparisons {
             reviewCopies();
             if (!takesPart(replica)) {
                 unsettled.remove(replica);
-            } else if (node.logForm() == LogForm.TAGGED
-                    && node.loop().nanoTime() - lastNanos >= (leads ? 1 : 2) * node.valueOf(GAP)) {
-                // Only now, since a node of 0.6.0 would refuse the whole frame that held one of these messages.
+            } else if (node.loop().nanoTime() - lastNanos >= (leads ? 1 : 2) * node.valueOf(GAP)) {
                 goOn(leads);
             }
         }

@@ -1,7 +1,6 @@
 package io.stillframe.range.host;
 
 import io.stillframe.environment.Environment;
-import io.stillframe.environment.Release;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
@@ -67,7 +66,6 @@ import io.stillframe.wal.Wal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -108,8 +106,7 @@ final class LoopParts implements Replica.Events {
         Loop loop = config.threads().loop();
         Wal wal = config.wal();
         int self = config.nodeId();
-        BooleanSupplier allReadTags = () -> config.hasReached(Release.V0_7_0);
-        node = new LocalNode(self, environment, loop, random, config.listener(), () -> stored.logForm(allReadTags));
+        node = new LocalNode(self, environment, loop, random, config.listener());
         this.shared = shared;
         replicas = shared.replicas;
         Liveness liveness = shared.services.liveness();

@@ -7,7 +7,7 @@ import io.stillframe.range.peer.Peers;
 import io.stillframe.range.txn.Courier;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * What {@code RangeHost.start} needs.
@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
  * @param threads with the loop on which the log was opened
  * @param diskInDoubt whether the disk may be older than the one that the node last ran on
  * @param spareBytes of the disk, within which the replay must stay until that is measured again
- * @param reachedReleases whether every node runs a release or a later one; any thread may ask
+ * @param features which are on; any thread may ask
  */
 public record RangeHostConfig(
         int nodeId,
@@ -27,15 +27,11 @@ public record RangeHostConfig(
         Courier courier,
         boolean diskInDoubt,
         long spareBytes,
-        IntPredicate reachedReleases,
+        Predicate<Feature> features,
         RangeListener listener) {
-
-    public boolean hasReached(int release) {
-        return reachedReleases.test(release);
-    }
 
     /** Whether the upgrade that turns the feature on has been finalized. */
     public boolean has(Feature feature) {
-        return hasReached(feature.release());
+        return features.test(feature);
     }
 }

@@ -4,7 +4,6 @@ import io.stillframe.environment.Environment;
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.Tuning;
 import io.stillframe.range.RangeListener;
-import io.stillframe.range.state.LogForm;
 import io.stillframe.runtime.Loop;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -17,22 +16,11 @@ import java.util.random.RandomGenerator;
  * @param loop the node's loop. No range loop runs during its tasks, so they may touch any replica
  * @param random only for that loop
  */
-public record LocalNode(
-        int id,
-        Environment environment,
-        Loop loop,
-        RandomGenerator random,
-        RangeListener listener,
-        Supplier<LogForm> logForms)
+public record LocalNode(int id, Environment environment, Loop loop, RandomGenerator random, RangeListener listener)
         implements Tuning {
     @Override
     public long valueOf(Knob knob) {
         return environment.valueOf(knob);
-    }
-
-    /** The form in which to encode a new entry. Once it is tagged, it stays so. */
-    public LogForm logForm() {
-        return logForms.get();
     }
 
     /** Runs work on other threads, and then hands its result to the node's loop. */

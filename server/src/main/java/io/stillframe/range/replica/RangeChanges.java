@@ -33,7 +33,7 @@ public final class RangeChanges {
     }
 
     public void propose(LogCommand command) {
-        Entry entry = requireNonNull(replica.changer()).propose(command.kind(), command.encode(node.logForm()));
+        Entry entry = requireNonNull(replica.changer()).propose(command.kind(), command.encode());
         Span whole = replica.shape().span();
         index = entry.index();
         if (command instanceof LogCommand.Split) {

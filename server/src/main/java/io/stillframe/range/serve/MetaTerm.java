@@ -104,8 +104,8 @@ public final class MetaTerm implements MetaLease, Waiter {
 
     @Override
     public CompletableFuture<Void> commit(Map<String, byte @Nullable []> rows) {
-        Commit commit = new Commit(
-                new LogCommand.SetRows(MetaRows.toVersions(rows)).encode(node.logForm()), new CompletableFuture<>());
+        Commit commit =
+                new Commit(new LogCommand.SetRows(MetaRows.toVersions(rows)).encode(), new CompletableFuture<>());
         node.loop().execute(() -> {
             unproposed.add(commit);
             advance(replica);

@@ -7,18 +7,15 @@ import io.stillframe.environment.Knob;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
-import io.stillframe.protocol.Validity;
 import io.stillframe.range.ReadTimer;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.hold.HeldKeys;
-import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
-import io.stillframe.range.state.LogForm;
 import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +34,6 @@ final class ReadPath {
     /** As long as a write may take, since a read that began again would find new writes in flight. */
     private static final Knob WRITES_PATIENCE = Knob.time("wait for earlier writes", Duration.ofSeconds(4));
 
-    private final LocalNode node;
     private final Duration writesPatience;
     private final ClusterClock clock;
     private final ReplicaTable replicas;
@@ -59,7 +55,6 @@ final class ReadPath {
         this.writesPatience = services.node().durationOf(WRITES_PATIENCE);
         this.clock = services.shared().clock();
         this.replicas = replicas;
-        this.node = services.node();
         this.reads = reads;
         this.room = room;
         this.commitWaits = commitWaits;
@@ -68,14 +63,6 @@ final class ReadPath {
 
     /** Any thread. */
     void serve(Request request, Consumer<Response> caller) {
-        if (request instanceof Request.Get get
-                && get.keys().size() > 1
-                && get.asOf() == Request.LATEST
-                && !get.inMultiGet()
-                && node.logForm() == LogForm.TAGGED) {
-            serveAsOneState(get.keys(), caller);
-            return;
-        }
         // The clock comes first: a write that has no mark afterwards is stamped above what it showed.
         ClusterClock.Passed passed = request instanceof Request.Get get && get.wantsValidity()
                 ? clock.passed()
@@ -100,18 +87,6 @@ final class ReadPath {
                 present.reveal(replica, now, caller);
             } else {
                 commitWaits.of(replica).answerRead(read.request(), response, caller);
-            }
-        });
-    }
-
-    /** For a client that ignores validities, as those of 0.6.0 do. The newest versions may hold half of a transaction. */
-    private void serveAsOneState(List<Key> keys, Consumer<Response> caller) {
-        serve(new Request.Get(keys, Request.LATEST, true), response -> {
-            Validity validity = response instanceof Response.Values values ? values.validity() : null;
-            if (validity != null && validity.from() > validity.until()) {
-                serve(new Request.Get(keys, validity.from(), true), caller);
-            } else {
-                caller.accept(response);
             }
         });
     }

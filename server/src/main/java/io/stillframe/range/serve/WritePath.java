@@ -17,7 +17,6 @@ import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.state.LogCommand;
-import io.stillframe.range.state.LogForm;
 import io.stillframe.range.state.WriteCost;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -132,8 +131,7 @@ final class WritePath {
             super(room, proposal.command().routingKey(), proposal.notBefore(), reply);
             LogCommand.Routed routed = proposal.command();
             this.footprint = footprint;
-            // A coordinator has seen that every node is upgraded, even if this one has not heard yet.
-            this.command = routed.encode(routed instanceof LogCommand.OfTransaction ? LogForm.TAGGED : node.logForm());
+            this.command = routed.encode();
             this.cost = WriteCost.atMost(routed);
             this.mayCostLess = cost.rewrittenBytes() > 0 && command.length <= SMALL_VALUE_BYTES && !disk.isAmple();
             this.isAttempt = routed instanceof LogCommand.Attempt;

@@ -223,11 +223,8 @@ public sealed interface LogCommand {
         };
     }
 
-    default byte[] encode(LogForm form) {
-        return switch (form) {
-            case POSITIONAL -> PositionalEntries.encode(this);
-            case TAGGED -> TaggedEntries.encode(this);
-        };
+    default byte[] encode() {
+        return TaggedEntries.encode(this);
     }
 
     /** Whether the payload raises or lifts a fence, or removes what was loaded. Those are few and small, and add no version. */

@@ -1,9 +1,9 @@
 package io.stillframe.range.state;
 
-/** How log entries, receipts and saved states are written. Both forms are read. */
+/** The form of a log entry, a receipt or a saved state. */
 public enum LogForm {
-    /** Fixed fields in a fixed order: all that version 0.6.0 reads. It never changes. */
+    /** Fixed fields in a fixed order, as up to 0.6.0. A range of that time keeps it until its next entry. */
     POSITIONAL,
-    /** Numbered fields. A leader writes it once every node runs 0.7.0 or later. */
+    /** Numbered fields.  */
     TAGGED
 }

@@ -2,23 +2,17 @@ package io.stillframe.range.state;
 
 import static io.stillframe.protocol.ByteReader.malformed;
 import static io.stillframe.range.state.StoredNumbers.WHENS;
-import static io.stillframe.runtime.Invariants.check;
 
 import io.stillframe.protocol.ByteReader;
-import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Condition;
-import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Limits;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.storage.run.Parcel;
-import java.util.List;
 import java.util.function.Consumer;
 
-/** Log entries as versions up to 0.6.0 wrote them. Nothing may be added: what is new goes in {@link TaggedEntries}. */
+/** Reads log entries as versions up to 0.6.0 wrote them. */
 final class PositionalEntries {
     private static final int REQUEST = 1;
     private static final int SET_ROWS = 2;
@@ -42,31 +36,6 @@ final class PositionalEntries {
     private static final int ITEMS_MAX = 1 << 20;
 
     private PositionalEntries() {}
-
-    static byte[] encode(LogCommand command) {
-        ByteWriter out = new ByteWriter(400);
-        switch (command) {
-            case LogCommand.Attempt attempt ->
-                writeAttempt(out.writeByte(REQUEST).writeByte(ATTEMPT), attempt);
-            case LogCommand.Fence(long job, Span span) -> writeJob(out, FENCE, job, span);
-            case LogCommand.Discard(long job, Span span) -> writeJob(out, DISCARD, job, span);
-            case LogCommand.Unfence(long job, Span span, long visibleAt) ->
-                writeJob(out, UNFENCE, job, span).writeLong(visibleAt);
-            case LogCommand.Load load -> out = pack(load);
-            case LogCommand.TakeBack _ -> throw new IllegalStateException("0.6.0 takes no versions back");
-            case LogCommand.OfTransaction _ -> throw new IllegalStateException("0.6.0 has no transactions");
-            case LogCommand.Ingest(long job, long generation, Parcel parcel) ->
-                writeParcel(out.writeByte(INGEST).writeVarint(job).writeVarint(generation), parcel);
-            case LogCommand.SetRows(List<Version> rows) ->
-                out.writeByte(SET_ROWS).writeList(rows, PositionalEntries::writeRow);
-            case LogCommand.Split(Key key, long rightId, boolean pinned) ->
-                out.writeByte(SPLIT).writeKey(key).writeVarint(rightId).writeBoolean(pinned);
-            case LogCommand.TakeRole(MergeRole role) -> PositionalStates.writeRole(out.writeByte(TAKE_ROLE), role);
-            case LogCommand.Merge(long rightId, long freezeIndex) ->
-                out.writeByte(MERGE).writeVarint(rightId).writeVarint(freezeIndex);
-        }
-        return out.toBytes();
-    }
 
     static LogCommand decode(byte[] payload) {
         ByteReader in = new ByteReader(payload);
@@ -109,22 +78,6 @@ final class PositionalEntries {
         return false;
     }
 
-    private static ByteWriter writeJob(ByteWriter out, int kind, long job, Span span) {
-        return out.writeByte(REQUEST).writeByte(kind).writeVarint(job).writeSpan(span);
-    }
-
-    private static ByteWriter pack(LogCommand.Load load) {
-        PackedLoad rows = PackedLoad.pack(PackedLoad.writerFor(load.rows())
-                .writeByte(LOAD)
-                .writeVarint(load.job())
-                .writeList(load.rows(), PositionalEntries::writeRow));
-        return rows.newWriter()
-                .writeByte(PACKED_REQUEST)
-                .writeVarint(rows.plainBytes())
-                .writeBytes(rows.packed())
-                .writeBytes(rows.padding());
-    }
-
     private static LogCommand readRequest(ByteReader in) {
         return switch (in.readByte()) {
             case ATTEMPT -> readAttempt(in);
@@ -134,29 +87,6 @@ final class PositionalEntries {
             case DISCARD -> new LogCommand.Discard(in.readVarint(), in.readSpan());
             default -> throw malformed("unknown kind of request");
         };
-    }
-
-    /** The 0 stands where the client's highest timestamp did, which only the leader ever needed. */
-    private static void writeAttempt(ByteWriter out, LogCommand.Attempt attempt) {
-        out.writeLong(attempt.session()).writeVarint(attempt.sequence()).writeVarint(attempt.settledBelow());
-        out.writeLong(attempt.issuedAt()).writeLong(0).writeVarint(attempt.follows().length);
-        for (long sequence : attempt.follows()) {
-            out.writeVarint(sequence);
-        }
-        if (attempt.write()
-                instanceof
-                Write(
-                        List<Condition> conditions,
-                        List<Step> steps,
-                        boolean continueOnError,
-                        long deadline,
-                        var _,
-                        var _)) {
-            check(deadline == Write.NO_DEADLINE, "only a tagged entry has a deadline");
-            out.writeList(conditions, PositionalEntries::writeCondition)
-                    .writeList(steps, PositionalEntries::writeStep)
-                    .writeBoolean(continueOnError);
-        }
     }
 
     private static LogCommand.Attempt readAttempt(ByteReader in) {
@@ -173,34 +103,11 @@ final class PositionalEntries {
         return new LogCommand.Attempt(session, sequence, settledBelow, issuedAt, follows, write);
     }
 
-    private static void writeCondition(ByteWriter out, Condition condition) {
-        switch (condition) {
-            case Condition.HasVersion(Key key, long timestamp) ->
-                out.writeByte(HAS_VERSION).writeKey(key).writeLong(timestamp);
-            case Condition.AtLeast _ -> throw new IllegalStateException("0.6.0 has no such condition");
-            case Condition.UnchangedSince _ -> throw new IllegalStateException("the leader resolves this condition");
-        }
-    }
-
     private static Condition readCondition(ByteReader in) {
         if (in.readByte() != HAS_VERSION) {
             throw malformed("unknown kind of condition");
         }
         return new Condition.HasVersion(in.readKey(), in.readLong());
-    }
-
-    private static void writeStep(ByteWriter out, Step step) {
-        switch (step) {
-            case Step.Set(Key key, var value, Step.When when, var expected, boolean returnPrevious, Lifetime lifetime)
-            when lifetime.isUnlimited() -> {
-                out.writeByte(SET).writeKey(key).writeNullableBytes(value).writeByte(WHENS.numberOf(when));
-                out.writeNullableBytes(expected).writeBoolean(returnPrevious);
-            }
-            case Step.Increment(Key key, long delta) ->
-                out.writeByte(INCREMENT).writeKey(key).writeVarint(delta);
-            case Step.Read(Key key) -> out.writeByte(READ).writeKey(key);
-            default -> throw new IllegalStateException("the step waits for the upgrade");
-        }
     }
 
     private static Step readStep(ByteReader in) {
@@ -218,17 +125,8 @@ final class PositionalEntries {
         };
     }
 
-    private static void writeRow(ByteWriter out, Version row) {
-        out.writeKey(row.key()).writeLong(row.timestamp()).writeNullableBytes(row.value());
-    }
-
     private static Version readRow(ByteReader in) {
         return new Version(in.readKey(), in.readLong(), in.readNullableBytes());
-    }
-
-    private static void writeParcel(ByteWriter out, Parcel parcel) {
-        out.writeLong(parcel.id()).writeSpan(parcel.span()).writeVarint(parcel.rowBytes());
-        out.writeVarint(parcel.indexOffset()).writeVarint(parcel.fileBytes()).writeLong(parcel.indexChecksum());
     }
 
     private static Parcel readParcel(ByteReader in) {

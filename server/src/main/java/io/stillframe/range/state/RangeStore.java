@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,6 @@ public final class RangeStore {
     private final int writers;
     private final Journal journal;
     private volatile long highestBuriedId = -1;
-    private volatile boolean writesTagged;
 
     /**
      * What the store held at start-up.
@@ -77,7 +75,6 @@ public final class RangeStore {
     public Recovered recover(Set<Long> rangesWithLogs) {
         try (Store.Snapshot snapshot = store.snapshot()) {
             Map<Long, RangeState> states = journal.recover(snapshot);
-            states.values().forEach(this::noteForm);
             states.values().forEach(RangeState::publishHolds);
             Overtaking.allIn(snapshot).keySet().forEach(id -> requireNonNull(states.get(id)).trust = Trust.OVERTAKEN);
             List<Key> orphans = Tail.recover(snapshot, states);
@@ -99,23 +96,6 @@ public final class RangeStore {
     /** No range with a higher id has a tombstone in the store. Any thread may call this. */
     public long highestBuriedId() {
         return highestBuriedId;
-    }
-
-    /**
-     * The form for this node's next entry. A tagged state shows that every node has been upgraded, even while the metadata
-     * group cannot say so. Any thread may call this.
-     */
-    public LogForm logForm(BooleanSupplier isUpgraded) {
-        if (!writesTagged && isUpgraded.getAsBoolean()) {
-            writesTagged = true;
-        }
-        return writesTagged ? LogForm.TAGGED : LogForm.POSITIONAL;
-    }
-
-    private void noteForm(RangeState state) {
-        if (state.form == LogForm.TAGGED) {
-            writesTagged = true;
-        }
     }
 
     public Tombstone tombstone(long rangeId) {
@@ -196,7 +176,6 @@ public final class RangeStore {
         if (state.shape == before && state.form == formBefore && state.unreadable.equals(unreadableBefore)) {
             page.addPosition(state);
         } else {
-            noteForm(state);
             page.save(state);
         }
         if (result.born() != null) {
@@ -307,7 +286,6 @@ public final class RangeStore {
         if (receipts.length > 0) {
             copied.decodeReceipts(receipts);
         }
-        noteForm(copied);
         copied.publishHolds();
         commit((_, page) -> page.save(copied));
     }
@@ -373,7 +351,6 @@ public final class RangeStore {
             MetaRows.write(rows, batch);
             for (RangeState heir : heirs) {
                 Heirs.leftToUndo(heir).forEach(batch::clear);
-                noteForm(heir);
                 heir.publishHolds();
                 page.save(heir);
             }

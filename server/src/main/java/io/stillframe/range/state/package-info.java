@@ -11,9 +11,9 @@
  * <p>Entries, receipts and states have codecs of their own, which share nothing with the wire's but numbers and byte
  * strings. The positional ones are those of 0.6.0, and are frozen. What is new gets a field or a kind in the tagged ones, and
  * a line in {@code StoredBytesTest}. A field that changes what an entry does must not be skippable, and no leader may write
- * it before every node runs the release that knows it.
+ * it before its {@code Feature} is on.
  *
- * <p>Only a leader asks which releases run. A range's state turns tagged, and starts its running hash, with its first tagged
+ * <p>Only a leader asks which features are on. A range's state turns tagged, and starts its running hash, with its first tagged
  * entry. So no result depends on when a node has heard of an upgrade.
  */
 @NullMarked

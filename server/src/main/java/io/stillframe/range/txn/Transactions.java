@@ -14,7 +14,6 @@ import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Requests;
-import io.stillframe.range.state.LogForm;
 import io.stillframe.storage.Store;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -110,7 +109,6 @@ public final class Transactions {
         // Before a merge, an earlier attempt may have been a transaction that the repair cut in half.
         return view.serves(write.routingKey())
                 && (!liesInOneRange || Transaction.predatesRepair(attempt, view))
-                && node.logForm() == LogForm.TAGGED
                 && requests.refusalIfInFuture(Math.max(attempt.issuedAt(), attempt.after())) == null;
     }
 

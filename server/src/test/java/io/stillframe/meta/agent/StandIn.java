@@ -3,6 +3,7 @@ package io.stillframe.meta.agent;
 import io.stillframe.backup.work.WorkHost;
 import io.stillframe.backup.work.Worker;
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.DiskUse;
@@ -241,7 +242,7 @@ final class StandIn implements Self {
                     case "nodeId" -> nodeId();
                     case "loop" -> loop;
                     case "tuning" -> environment;
-                    case "hasReached" -> roster.hasReached((int) with[0]);
+                    case "has" -> roster.has((Feature) with[0]);
                     case "handle" ->
                         server.onCall((Class<Call<Object>>) with[0], (Role) with[1], loop, (Function<
                                         Call<Object>, CompletableFuture<Object>>)

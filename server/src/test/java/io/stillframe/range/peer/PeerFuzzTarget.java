@@ -3,6 +3,7 @@ package io.stillframe.range.peer;
 import io.stillframe.fuzz.Decoding;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.range.state.PositionalWriter;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.ReceiptsFuzzing;
 
@@ -12,7 +13,8 @@ public final class PeerFuzzTarget {
 
     public static void fuzzerTestOneInput(byte[] input) {
         Decoding.check(input, PeerCodec::read, PeerFuzzTarget::encode);
-        Decoding.check(input, LogCommand::decode, command -> command.encode(LogCommand.formOf(input)));
+        Decoding.check(
+                input, LogCommand::decode, command -> PositionalWriter.encode(command, LogCommand.formOf(input)));
         Decoding.check(input, RangeState::decodeOffer, RangeState::encodeOffer);
         ReceiptsFuzzing.check(input);
     }

@@ -33,10 +33,10 @@ class FieldsTest {
             int start = out.begin(skippable(NEW + 2));
             out.bytes(1, new byte[200]).end(start);
         };
-        byte[] entry = write(List.of(PUT)).encode(LogForm.TAGGED);
+        byte[] entry = write(List.of(PUT)).encode();
         byte[] state = taggedState().encode();
 
-        assertThat(LogCommand.decode(with(entry, later)).encode(LogForm.TAGGED)).isEqualTo(entry);
+        assertThat(LogCommand.decode(with(entry, later)).encode()).isEqualTo(entry);
         assertThat(RangeState.decode(LogForm.TAGGED, with(state, later)).encode())
                 .isEqualTo(state);
     }
@@ -45,7 +45,7 @@ class FieldsTest {
     void anyOtherUnknownFieldIsRefused() {
         Consumer<FieldWriter> later = out -> out.fixed(NEW, 7);
 
-        assertThatThrownBy(() -> LogCommand.decode(with(write(List.of(PUT)).encode(LogForm.TAGGED), later)))
+        assertThatThrownBy(() -> LogCommand.decode(with(write(List.of(PUT)).encode(), later)))
                 .hasMessageContaining("unknown field 300, which a newer Stillframe wrote");
         assertThatThrownBy(() ->
                         RangeState.decode(LogForm.TAGGED, with(taggedState().encode(), later)))
@@ -76,7 +76,7 @@ class FieldsTest {
 
     @Test
     void aFieldCannotReachBeyondItsRecord() {
-        byte[] entry = write(List.of(PUT, PUT)).encode(LogForm.TAGGED);
+        byte[] entry = write(List.of(PUT, PUT)).encode();
         // The length of the first step's value, which is followed by that value and by the second step.
         entry[entry.length - 14]++;
 
@@ -88,10 +88,8 @@ class FieldsTest {
     @ParameterizedTest
     @EnumSource
     void aWriteOfVeryManyKeysIsKnownByItsStart(LogForm form) {
-        byte[] ordinary =
-                write(Collections.nCopies(Limits.ORDINARY_KEYS_MAX, PUT)).encode(form);
-        byte[] large =
-                write(Collections.nCopies(Limits.ORDINARY_KEYS_MAX + 1, PUT)).encode(form);
+        byte[] ordinary = PositionalWriter.encode(write(Collections.nCopies(Limits.ORDINARY_KEYS_MAX, PUT)), form);
+        byte[] large = PositionalWriter.encode(write(Collections.nCopies(Limits.ORDINARY_KEYS_MAX + 1, PUT)), form);
 
         assertThat(LogCommand.isLargeWrite(ordinary)).isFalse();
         assertThat(LogCommand.isLargeWrite(Arrays.copyOf(large, 5_000))).isTrue();

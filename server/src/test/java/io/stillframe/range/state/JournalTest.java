@@ -115,7 +115,7 @@ class JournalTest {
                 0,
                 new long[0],
                 new Write(List.of(), List.of(step), false));
-        byte[] command = LogCommand.of(attempt).encode(form);
+        byte[] command = PositionalWriter.encode(LogCommand.of(attempt), form);
         // Unless its key has been fetched, the write would only be parked.
         return new ApplyTask(
                 state,

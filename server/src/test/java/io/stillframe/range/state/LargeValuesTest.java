@@ -102,7 +102,7 @@ class LargeValuesTest {
                             1,
                             index,
                             Entry.Kind.DATA,
-                            LogCommand.of(attempt).encode(LogForm.TAGGED));
+                            LogCommand.of(attempt).encode());
                 })
                 .toList();
         return ranges.apply(List.of(new ApplyTask(state, entries, null)))

@@ -17,7 +17,7 @@ class PackedLoadTest {
                 .mapToObj(number -> new Version(Key.of("key" + number), 0, number == 150 ? null : new byte[10_000]))
                 .toList();
         LogCommand load = new LogCommand.Load(7, rows);
-        assertThat(load.encode(form).length).isBetween(120_000, 130_000);
-        assertThat(LogCommand.decode(load.encode(form))).isEqualTo(load);
+        assertThat(PositionalWriter.encode(load, form).length).isBetween(120_000, 130_000);
+        assertThat(LogCommand.decode(PositionalWriter.encode(load, form))).isEqualTo(load);
     }
 }

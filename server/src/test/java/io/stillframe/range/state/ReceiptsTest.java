@@ -233,13 +233,13 @@ class ReceiptsTest {
     private Response write(Request.Attempt attempt) {
         Key key = attempt.routingKey();
         RangeState state = states.floorEntry(key).getValue();
-        Entry entry = next(state, Entry.Kind.DATA, LogCommand.of(attempt).encode(form));
+        Entry entry = next(state, Entry.Kind.DATA, PositionalWriter.encode(LogCommand.of(attempt), form));
         ApplyTask task = new ApplyTask(state, List.of(entry), null, null, Map.of(key, store.latest(key)));
         return ranges.apply(List.of(task)).getFirst().outcomes().getFirst();
     }
 
     private void split(Key key) {
-        byte[] command = new LogCommand.Split(key, nextId++, false).encode(form);
+        byte[] command = PositionalWriter.encode(new LogCommand.Split(key, nextId++, false), form);
         states.put(
                 key,
                 apply(states.floorEntry(key).getValue(), Entry.Kind.CONTROL, command, null)
@@ -250,8 +250,12 @@ class ReceiptsTest {
         RangeState right = states.remove(start);
         RangeState left = states.floorEntry(start).getValue();
         MergeRole frozen = new MergeRole.Frozen(left.shape.id(), left.shape.generation(), 0, 0);
-        apply(right, Entry.Kind.CONTROL, new LogCommand.TakeRole(frozen).encode(form), null);
-        apply(left, Entry.Kind.CONTROL, new LogCommand.Merge(right.shape.id(), 0).encode(form), right);
+        apply(right, Entry.Kind.CONTROL, PositionalWriter.encode(new LogCommand.TakeRole(frozen), form), null);
+        apply(
+                left,
+                Entry.Kind.CONTROL,
+                PositionalWriter.encode(new LogCommand.Merge(right.shape.id(), 0), form),
+                right);
     }
 
     private void copy(Key start) {

@@ -76,7 +76,7 @@ class RecordsTest {
                 .filter(command ->
                         !(command instanceof LogCommand.OfTransaction || command instanceof LogCommand.TakeBack))
                 .forEach(command -> {
-                    byte[] encoded = command.encode(LogForm.POSITIONAL);
+                    byte[] encoded = PositionalWriter.encode(command, LogForm.POSITIONAL);
                     byte[] followed = Arrays.copyOf(encoded, encoded.length + 9);
                     Arrays.fill(followed, encoded.length, followed.length, (byte) 1);
 
@@ -90,7 +90,7 @@ class RecordsTest {
     void everyPartOfEveryTaggedCommandIsReadBack(RepetitionInfo round) {
         random.setSeed(round.getCurrentRepetition());
         oneOfEach(LogCommand.class)
-                .forEach(command -> assertThat(LogCommand.decode(command.encode(LogForm.TAGGED)))
+                .forEach(command -> assertThat(LogCommand.decode(command.encode()))
                         .usingRecursiveComparison()
                         .isEqualTo(command));
     }

@@ -199,7 +199,8 @@ class StoredBytesTest {
     }
 
     private RangeState apply(RangeState state, LogCommand command, RangeState absorbed) {
-        Entry entry = new Entry(state.applied.index() + 1, 5, ++timestamp, command.kind(), command.encode(form));
+        Entry entry = new Entry(
+                state.applied.index() + 1, 5, ++timestamp, command.kind(), PositionalWriter.encode(command, form));
         note(command.getClass().getSimpleName(), entry.payload());
         Map<Key, Version> fetched = Stream.of(A, B).collect(Collectors.toMap(key -> key, store::latest));
         return ranges.apply(List.of(new ApplyTask(state, List.of(entry), absorbed, null, fetched)))

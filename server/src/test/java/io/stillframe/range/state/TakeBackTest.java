@@ -159,7 +159,7 @@ class TakeBackTest {
         List<Entry> entries = new ArrayList<>();
         for (LogCommand command : commands) {
             long index = state.applied().index() + entries.size() + 1;
-            entries.add(new Entry(index, 1, ++timestamp, Entry.Kind.DATA, command.encode(LogForm.TAGGED)));
+            entries.add(new Entry(index, 1, ++timestamp, Entry.Kind.DATA, command.encode()));
         }
         ranges.apply(List.of(new ApplyTask(state, entries, null, null, Map.of(KEY, store.latest(KEY)))));
     }

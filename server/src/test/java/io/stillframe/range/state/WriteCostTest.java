@@ -204,7 +204,7 @@ class WriteCostTest {
 
     private void apply(LogCommand command) {
         long index = state.applied().index() + 1;
-        Entry entry = new Entry(index, 1, 10 * index, Entry.Kind.DATA, command.encode(LogForm.TAGGED));
+        Entry entry = new Entry(index, 1, 10 * index, Entry.Kind.DATA, command.encode());
         Map<Key, Version> fetched = new HashMap<>();
         EntryApplier.keysRead(command).forEach(key -> fetched.put(key, store.latest(key)));
         Applied result = ranges.apply(List.of(new ApplyTask(state, List.of(entry), null, null, fetched)))
