@@ -62,11 +62,15 @@ class CostlyWritesTest {
         cluster.nodes.forEach(this::shrinkDisk);
         cluster.runFor(Duration.ofSeconds(2));
 
+        // Meanwhile no room comes free, so the count does not depend on how long the other write takes to arrive.
+        cluster.nodes.forEach(node -> node.stall("writer", Duration.ofMillis(300)));
+
         List<CompletableFuture<Response.Written>> appends =
                 Stream.generate(this::append).limit(APPENDS).toList();
-        cluster.result(cluster.client().put(Key.of("other"), new byte[1]));
+        cluster.runFor(Duration.ofMillis(100));
+        long other = cluster.result(cluster.newClient(cluster.nodes.getFirst()).put(Key.of("other"), new byte[1]));
 
-        assertThat(appends.stream().filter(CompletableFuture::isDone).count())
+        assertThat(appends.stream().filter(append -> append.isDone() && append.join().timestamp() < other).count())
                 .as("appends that waited for room, and went first all the same")
                 .isLessThan(APPENDS / 10);
     }
