@@ -23,6 +23,8 @@ So the lease also ends 15 s after the cluster time of the leader's answer.
 | A write at the range's leader | The same question, before the stamp | The attempt carries the lease's end in memory. Past it, the client is redirected, and its retry is admitted anew |
 | A read through a gateway | The clock in the frame of the leader's answer | As for the first |
 | A write through a gateway | The leader's stamp | The lease's end becomes the write's deadline. A false condition is checked like a read |
+| A read as of a timestamp | Nothing would, so "now" is asked of its range first. Roles do not pay that | As for the first |
+| A poll of a feed | Nothing need, so the node first calls the metadata voters, and takes the first answer | As for the first |
 | A command of an admin user | The node asks the metadata leader, while it syncs the audit log | The rights are then current |
 
 | Other way | Why not |

@@ -13,7 +13,6 @@ written afterwards. A node whose clock missed a pause served the user for what w
 
 **Tests.** `RightsAfterAPauseTest`; `UsersTest.nodesThatAreCutOffWithARangeStopServingARevokedUserAlsoAfterARestart`. The `rights` scenario and `python3 -m faults.users` no longer allow a named node 15 s.
 
-**Cost.** A change of an existing user takes up to 15 s beside a node that has just fallen silent. No read or write gains a round trip.
+**Cost.** A change of an existing user takes up to 15 s beside a node that has just fallen silent. No write, and no read of the newest state, gains a round trip.
 
-**What is left.** A read as of a sealed timestamp asks no follower. A paused leader answers it until it next hears of the time or its range's lease lapses, which takes a second at most. It has
-nothing from after the pause to show. Confirming such reads of named users would end that, at a round trip each.
+**The first fix left a hole.** A read as of a sealed timestamp asks no follower, so a paused leader answered it for up to a second. Such reads of named users, and their feeds, now hear the time first, at one round trip each.

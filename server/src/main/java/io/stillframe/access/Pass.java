@@ -6,11 +6,13 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.LoopThread;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -93,6 +95,16 @@ public final class Pass {
             madeUp.thenAccept(reply);
             return;
         }
+        if (asksNoFollower(request)) {
+            node.accept(new Request.Time(request.routingKey()), time -> {
+                if (time instanceof Response.Done) {
+                    node.accept(request, response -> reply.accept(screen(user, request, response)));
+                } else {
+                    reply.accept(screen(user, request, time));
+                }
+            });
+            return;
+        }
         Request bounded = request;
         if (request instanceof Request.Attempt attempt) {
             // The warrant may have been renewed, with other rights, since the write was admitted.
@@ -100,6 +112,29 @@ public final class Pass {
             bounded = attempt.permittedUntil(mayWrite(attempt.write()) ? end : 0);
         }
         node.accept(bounded, response -> reply.accept(screen(user, request, response)));
+    }
+
+    /** So the node would not hear the time, by which its warrant ends. Asking for "now" first sees to that. */
+    public static boolean asksNoFollower(Request request) {
+        return switch (request) {
+            case Request.Get get -> get.asOf() != Request.LATEST && !get.isReread();
+            case Request.Scan scan -> scan.asOf() != Request.LATEST;
+            default -> false;
+        };
+    }
+
+    /** A feed may be answered from this node's own sealed replicas. */
+    private <T> CompletableFuture<T> onceTimeIsHeard(Call<?> call, Supplier<CompletableFuture<T>> reading) {
+        return call instanceof ReadChanges && bearer instanceof NamedUser
+                ? guard.warrant()
+                        .hearTime()
+                        .thenComposeAsync(
+                                _ -> {
+                                    guard.requireCurrentRights();
+                                    return reading.get();
+                                },
+                                LoopThread.currentLoop())
+                : reading.get();
     }
 
     /** Answers a call, for which the caller needs at least this role, on the node with this id. Call it on the executor, on which the handler then runs too. */
@@ -135,7 +170,8 @@ public final class Pass {
                 : read(
                         action,
                         objection,
-                        () -> handler.get().thenApply(reply -> blindsOf(user).screen(call, reply)));
+                        () -> onceTimeIsHeard(call, () -> handler.get().thenApply(Object.class::cast))
+                                .thenApply(reply -> blindsOf(user).screen(call, reply)));
     }
 
     /** For a proxy, which reads what the request names with its own rights, and tells of no ranges. */
@@ -145,7 +181,10 @@ public final class Pass {
 
     /** The same for a call. */
     public <T> CompletableFuture<T> readFor(Call<?> call, Supplier<CompletableFuture<T>> reading) {
-        return read(call.getClass().getSimpleName(), rights -> rights.objectionTo(call), reading);
+        return read(
+                call.getClass().getSimpleName(),
+                rights -> rights.objectionTo(call),
+                () -> onceTimeIsHeard(call, reading));
     }
 
     /** The same for a write. It gets the warrant's end as its deadline. Once applied it is answered, whatever the rights are then. */

@@ -13,6 +13,11 @@ public interface Warrant {
         return Long.MAX_VALUE;
     }
 
+    /** Completes once another node has told the time since this call. */
+    default CompletableFuture<?> hearTime() {
+        return CompletableFuture.allOf();
+    }
+
     /** Completes once the node has every change of rights that was made before this call. */
     default CompletableFuture<?> renew() {
         return CompletableFuture.allOf();

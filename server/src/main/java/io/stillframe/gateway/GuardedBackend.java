@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The store for a named user. The gateway reaches the cluster as a node, so the user's rights are checked here, beneath
@@ -26,13 +27,20 @@ import java.util.function.LongSupplier;
 record GuardedBackend(Backend store, Pass pass) implements Backend {
     @Override
     public CompletableFuture<List<Version>> get(List<Key> keys, long asOf) {
-        return pass.readFor(new Request.Get(keys, asOf), () -> store.get(keys, asOf));
+        return read(new Request.Get(keys, asOf), () -> store.get(keys, asOf));
     }
 
     @Override
     public CompletableFuture<ScanPage> scan(Span span, long asOf, int limit, Direction direction) {
+        return read(Request.Scan.of(span, asOf, limit, direction), () -> store.scan(span, asOf, limit, direction));
+    }
+
+    private <T> CompletableFuture<T> read(Request request, Supplier<CompletableFuture<T>> reading) {
         return pass.readFor(
-                Request.Scan.of(span, asOf, limit, direction), () -> store.scan(span, asOf, limit, direction));
+                request,
+                Pass.asksNoFollower(request)
+                        ? () -> store.now(List.of(request.routingKey())).thenCompose(_ -> reading.get())
+                        : reading);
     }
 
     @Override

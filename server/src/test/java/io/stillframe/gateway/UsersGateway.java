@@ -4,7 +4,6 @@ import io.stillframe.access.Pass;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Environment;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Write;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Loop;
@@ -23,8 +22,8 @@ public final class UsersGateway {
                 ClientBackend.open(environment, loop, loop, ClientOptions.of(address), self, local), pass);
     }
 
-    public CompletableFuture<?> get(Key key) {
-        return onLoop(store -> store.get(List.of(key), Request.LATEST));
+    public CompletableFuture<?> get(Key key, long asOf) {
+        return onLoop(store -> store.get(List.of(key), asOf));
     }
 
     public CompletableFuture<?> write(Write write) {

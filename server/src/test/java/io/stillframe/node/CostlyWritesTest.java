@@ -70,7 +70,9 @@ class CostlyWritesTest {
         cluster.runFor(Duration.ofMillis(100));
         long other = cluster.result(cluster.newClient(cluster.nodes.getFirst()).put(Key.of("other"), new byte[1]));
 
-        assertThat(appends.stream().filter(append -> append.isDone() && append.join().timestamp() < other).count())
+        assertThat(appends.stream()
+                        .filter(append -> append.isDone() && append.join().timestamp() < other)
+                        .count())
                 .as("appends that waited for room, and went first all the same")
                 .isLessThan(APPENDS / 10);
     }

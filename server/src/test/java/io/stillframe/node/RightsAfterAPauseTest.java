@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,11 +11,15 @@ import io.stillframe.meta.UserCalls;
 import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -52,11 +57,13 @@ class RightsAfterAPauseTest {
         place();
         TestNode node = cluster.withId(4);
         UsersGateway gateway = new UsersGateway(node.process, node.address, node.node, node.node, annAt(node));
-        cluster.result(gateway.get(KEY));
+        cluster.result(gateway.get(KEY, Request.LATEST));
         cutFromMetadataGroup(node);
 
         CompletableFuture<?> answer = revokeDuringPause(
-                node, Duration.ofSeconds(20), () -> kind.equals("get") ? gateway.get(KEY) : gateway.write(write(kind)));
+                node,
+                Duration.ofSeconds(20),
+                () -> kind.equals("get") ? gateway.get(KEY, Request.LATEST) : gateway.write(write(kind)));
 
         assertThat(Futures.codeOf(catchThrowable(() -> cluster.result(answer)))).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(cluster.get("k")).isEqualTo("old");
@@ -89,6 +96,38 @@ class RightsAfterAPauseTest {
         assertThat(cluster.get("k")).isEqualTo("old");
     }
 
+    /** It has been deposed meanwhile. But what is sealed is the same under any leader, so no role's read would find that out. */
+    @ParameterizedTest
+    @ValueSource(strings = {"get", "scan", "gateway", "feed"})
+    void aFormerLeaderShowsHerNothingOfThePast(String kind) {
+        place();
+        long then = cluster.put("k", "old");
+        Pass ann = annAt(leader);
+        UsersGateway gateway = new UsersGateway(leader.process, leader.address, leader.node, leader.node, ann);
+        cluster.result(gateway.get(KEY, then));
+        cluster.nodes.stream()
+                .filter(node -> node != leader)
+                .forEach(node -> cluster.simulator.network().block(node.machine, leader.machine));
+        Span span = new Span(KEY, KEY.next());
+
+        CompletableFuture<?> answer = revokeDuringPause(leader, Duration.ofSeconds(20), () -> switch (kind) {
+            case "get" -> shownTo(ann, new Request.Get(List.of(KEY), then));
+            case "scan" -> shownTo(ann, Request.Scan.of(span, then, 1, Direction.FORWARD));
+            case "gateway" -> gateway.get(KEY, then);
+            default -> ann.readFor(new ReadChanges(span, then - 1, null, 1, false), () -> completedFuture("a page"));
+        });
+
+        assertThat(catchThrowable(() -> cluster.result(answer))).isInstanceOf(StillframeException.class);
+    }
+
+    private CompletableFuture<Response> shownTo(Pass pass, Request read) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        pass.serve(read, CompletableFuture::new, leader.node.ranges()::serve, answer::complete);
+        return answer.thenCompose(response -> response instanceof Response.Values || response instanceof Response.Rows
+                ? answer
+                : Futures.failed(ErrorCode.UNAVAILABLE, response.toString()));
+    }
+
     @Test
     void noCommandOfHersIsCarriedOut() {
         TestNode node = cluster.withId(4);
@@ -98,7 +137,7 @@ class RightsAfterAPauseTest {
         CompletableFuture<?> answer = revokeDuringPause(
                 node,
                 Duration.ofSeconds(20),
-                () -> ann.call(command, Role.ADMIN, 4, Runnable::run, () -> CompletableFuture.completedFuture("done")));
+                () -> ann.call(command, Role.ADMIN, 4, Runnable::run, () -> completedFuture("done")));
 
         assertThat(Futures.codeOf(catchThrowable(() -> cluster.result(answer))))
                 .isIn(ErrorCode.NOPERM, ErrorCode.UNAVAILABLE);

@@ -7,6 +7,7 @@ import io.stillframe.meta.Settings;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -80,9 +81,33 @@ public final class RightsLease implements Warrant {
     public CompletableFuture<?> renew() {
         return CompletableFuture.completedFuture(this)
                 .thenComposeAsync(_ -> ask(question -> link.call(question, PEER_TIMEOUT)), cluster.loop())
-                .exceptionallyCompose(failure -> Futures.failed(
-                        ErrorCode.UNAVAILABLE,
-                        "the node cannot make sure of the user's rights: " + Futures.messageOf(failure)));
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unsure(failure)));
+    }
+
+    /** Any answer will do, since its frame has the time. */
+    @Override
+    public CompletableFuture<?> hearTime() {
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        cluster.loop().execute(() -> {
+            CompletableFuture<?>[] calls = roster.metaVoters().stream()
+                    .filter(voter -> voter.id() != cluster.nodeId())
+                    .map(voter -> cluster.call(voter.id(), new Internal.FindLeader(), PEER_TIMEOUT)
+                            .thenRun(() -> answered.complete(null)))
+                    .toArray(CompletableFuture[]::new);
+            CompletableFuture.allOf(calls).whenComplete((_, failure) -> {
+                if (failure == null) {
+                    answered.complete(null);
+                } else {
+                    answered.completeExceptionally(unsure(failure));
+                }
+            });
+        });
+        return answered;
+    }
+
+    private static StillframeException unsure(Throwable failure) {
+        return new StillframeException(
+                ErrorCode.UNAVAILABLE, "the node cannot make sure of the user's rights: " + Futures.messageOf(failure));
     }
 
     /** Any thread. A gateway's reads are answered by other nodes, whose clocks may show what this one's has missed. */
