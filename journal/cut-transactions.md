@@ -47,6 +47,9 @@ closes its connection right after `EXEC` looks just like one that lost the reply
 
 ioredis and node-redis send a `MULTI` in one piece, and drop its rest if it is half answered. So theirs is noted only if it is still open when the input pauses. Lettuce's always is.
 
+At first any majority of the keepers was believed. One seed of about 2,300 then ran the rest of a `MULTI`, after a node's disk had been rolled back. By its faults, that keeper had lost a note, and made a majority with
+one that had missed it. So a keeper that has started within the last minute now counts only once all the others have answered or failed, which can take 2 s.
+
 ## Cost
 
 | Who | Pays |
@@ -63,6 +66,7 @@ ioredis and node-redis send a `MULTI` in one piece, and drop its rest if it is h
 - A library that does not name itself, and a transaction that pauses for over a minute, or for over 5 s in the tail of a `MULTI`.
 - A library that takes over a minute to notice that its node has vanished. Linux alone takes about 15. Keeping notes for that long would refuse innocent connections for as long after each lost machine.
 - A lost reply to `EXEC`, if the node sees no break within a second and the library comes back later than that. That is a repeated write, which [needs a deadline and a key](write-deadlines.md).
+- A note is lost if, within one minute, every keeper that had it is away or has come back on an old or empty disk.
 - The keepers are chosen from each node's own list of members. If three of the five change within one renewal, two majorities need not meet.
 
 ## Tests

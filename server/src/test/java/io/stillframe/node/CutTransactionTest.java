@@ -185,6 +185,26 @@ class CutTransactionTest {
         assertThat(Duration.ofNanos(cluster.simulator.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(200));
     }
 
+    @Test
+    void aKeeperThatHasLostItsNotesDoesNotOutvoteOneThatHasThem() {
+        form(3);
+        var network = cluster.simulator.network();
+        network.block(first.machine, other.machine);
+        assertThat(new Link(first, "Lettuce").ask("MULTI")).isEqualTo("+OK");
+        first.kill();
+        first.disk.write(NodeDisk.Item.TRANSACTIONS, CheckedFile.encode(new NoteFile.Saved(1, List.of())));
+        network.breakConnections(1);
+        network.heal();
+        restart(Stream.of(first));
+        cluster.runFor(Duration.ofSeconds(10));
+        network.setExtraDelay(
+                cluster.nodes.get(1).machine,
+                other.machine,
+                Duration.ofMillis(200).toNanos());
+
+        assertThat(new Link(other, "Lettuce").ask("INCR balance")).startsWith("-UNAVAILABLE");
+    }
+
     private void form(int nodes) {
         cluster = nodes == 1 ? loneNode() : TestCluster.of(nodes);
         program = cluster.simulator.newMachine("program").start();

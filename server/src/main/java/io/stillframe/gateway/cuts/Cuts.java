@@ -115,12 +115,14 @@ public final class Cuts {
         return patiently(it -> {
             Note note = new Note(it.cluster.nodeId(), it.run, ++sequence, trails.topics(leaving));
             long sentNanos = loop.nanoTime();
-            return it.keepers.callMajority(new Notebook.KeepNote(note, leaving)).thenApply(answers -> {
-                trails.onNoted(note.topics(), sentNanos);
-                lastNoted = note.topics();
-                lastNotedNanos = sentNanos;
-                return answers.getFirst();
-            });
+            return it.keepers
+                    .callMajority(new Notebook.KeepNote(note, leaving), _ -> false)
+                    .thenApply(answers -> {
+                        trails.onNoted(note.topics(), sentNanos);
+                        lastNoted = note.topics();
+                        lastNotedNanos = sentNanos;
+                        return answers.getFirst();
+                    });
         });
     }
 
@@ -137,7 +139,7 @@ public final class Cuts {
 
     private static CompletableFuture<Suspicion> ask(Started it, Topic topic) {
         return it.keepers
-                .callMajority(new Notebook.FetchNotes())
+                .callMajority(new Notebook.FetchNotes(), Notebook.Notes::isNew)
                 .thenCompose(answers -> Futures.all(newestOf(answers).stream()
                         .filter(note -> note.topics().contains(topic))
                         .map(note -> it.cluster

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The few nodes that keep notes. Every node picks the same from its list of members, without the metadata group. */
 final class Keepers {
@@ -28,8 +29,8 @@ final class Keepers {
         this.roster = roster;
     }
 
-    /** Calls them all and this node, and gives the answers so far once a majority of the keepers have answered. */
-    <R> CompletableFuture<List<R>> callMajority(Call<R> call) {
+    /** Calls them all and this node, and gives the answers so far once a majority of the keepers have answered. A doubtful answer counts only once no other can come. */
+    <R> CompletableFuture<List<R>> callMajority(Call<R> call, Predicate<R> isDoubtful) {
         List<Integer> keepers = cluster.has(Feature.TRANSACTION_NOTES) ? choose() : List.of(cluster.nodeId());
         Tally<R> tally = new Tally<>(keepers.size());
         if (!keepers.contains(cluster.nodeId())) {
@@ -37,7 +38,7 @@ final class Keepers {
         }
         keepers.forEach(node -> cluster.call(node, call, TIMEOUT).whenComplete((answer, failure) -> {
             if (failure == null) {
-                tally.onAnswer(answer);
+                tally.onAnswer(answer, isDoubtful.test(answer));
             } else {
                 tally.onFailure();
             }
@@ -68,26 +69,37 @@ final class Keepers {
     private static final class Tally<R> {
         final List<R> answers = new ArrayList<>();
         final CompletableFuture<List<R>> result = new CompletableFuture<>();
-        private int needed;
-        private int spare;
+        private final int keepers;
+        private int sound;
+        private int doubtful;
+        private int failed;
 
         Tally(int keepers) {
-            needed = keepers / 2 + 1;
-            spare = keepers - needed;
+            this.keepers = keepers;
         }
 
-        void onAnswer(R answer) {
+        void onAnswer(R answer, boolean isDoubtful) {
             answers.add(answer);
-            if (--needed == 0) {
-                result.complete(List.copyOf(answers));
+            if (isDoubtful) {
+                doubtful++;
+            } else {
+                sound++;
             }
+            decide();
         }
 
         void onFailure() {
-            if (--spare < 0) {
+            failed++;
+            decide();
+        }
+
+        private void decide() {
+            if (2 * failed >= keepers) {
                 result.completeExceptionally(new StillframeException(
                         ErrorCode.UNAVAILABLE,
                         "this node reaches too few others to keep a transaction from being cut"));
+            } else if (2 * sound > keepers || sound + doubtful + failed == keepers) {
+                result.complete(List.copyOf(answers));
             }
         }
     }

@@ -21,7 +21,8 @@ final class Notebook {
 
     record FetchNotes() implements Call<Notes> {}
 
-    record Notes(List<Note> notes) {}
+    /** A keeper that {@code isNew} has started within the last minute, perhaps on an old or empty disk. */
+    record Notes(List<Note> notes, boolean isNew) {}
 
     private static final class Entry {
         Note note;
@@ -47,6 +48,7 @@ final class Notebook {
 
     Notebook(Cluster cluster, NoteStore store) {
         this.cluster = cluster;
+        long startNanos = cluster.loop().nanoTime();
         saves = new Rounds<>(() -> store.save(toSave()).thenApply(_ -> new Call.Ok()));
         CompletableFuture<Void> loaded = store.load()
                 .thenAccept(notes -> notes.forEach(note -> byRun.put(
@@ -57,7 +59,8 @@ final class Notebook {
                 FetchNotes.class,
                 Role.NODE,
                 _ -> loaded.thenApply(_ -> new Notes(
-                        byRun.values().stream().map(entry -> entry.note).toList())));
+                        byRun.values().stream().map(entry -> entry.note).toList(),
+                        cluster.loop().nanoTime() - startNanos < Cuts.MEMORY.toNanos())));
     }
 
     /** A node that no longer renews its note is gone, and a minute later so is the doubt about its transactions. */
