@@ -61,7 +61,7 @@ public final class Setting<T> {
             define("history.retention", "4h", duration("2s"), "How long overwritten versions stay readable");
     public static final Setting<Duration> HISTORY_MAX_HOLD =
             define("history.max-hold", "48h", duration("1s"), "A job that holds history back for longer fails");
-    /** It counts once every node runs 0.7.1 or later. */
+
     public static final Setting<Duration> MAX_JUMP = define(
             "clock.max-jump",
             "1s",
