@@ -8,3 +8,6 @@
 three of five, so that was the slowest of the three.
 
 **Fix.** While some members have not answered, clocks that seem to be behind must do so at two ticks in a row. An unsettled period begins earlier than that anyway.
+
+**Second fix.** Two ticks were too short. After other changes had shifted the timing, the same test had three of five members answer for two ticks in a row, one of
+them slow. A lag must now last 2 s, unless all members answer. The period still begins where the lag was first seen.

@@ -68,6 +68,9 @@ public final class Timekeeper {
     /** Longer than an attempt takes from its trial to its binding. */
     private static final long RIVALRY_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** By then every running member of a new timeline has been heard. */
+    private static final long MEMBERS_ANSWER_NANOS = Duration.ofSeconds(2).toNanos();
+
     private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(15);
 
     private final Cluster cluster;
@@ -102,7 +105,9 @@ public final class Timekeeper {
     private @Nullable Long oldTimesEnd;
 
     private long unmeasuredNanos;
-    private boolean wallClocksDiffered;
+
+    /** The cluster time since which the members' wall clocks have been off, or 0. */
+    private long differingSince;
 
     /** An operator's word that the wall clocks are right, until an attempt has acted on it or it has timed out. */
     private CompletableFuture<Void> accepting = CompletableFuture.completedFuture(null);
@@ -263,13 +268,19 @@ public final class Timekeeper {
         }
     }
 
-    /** Until all members of a new timeline have answered, one slow clock can pass for most of them. So that must be seen twice. */
+    /** Until all members of a new timeline have answered, one slow clock can pass for most of them. So that must last. */
     private void doubtIfWallClocksDiffer(Standing standing) {
         boolean differ = standing.measured() && Math.abs(standing.wallLeadNanos()) > WallLead.TOLERANCE.toNanos();
-        if (differ && (wallClocksDiffered || standing.wallLeadNanos() > 0 || allMembersAnswer(standing))) {
-            doubt.raise(timelines.clock().now());
+        if (!differ) {
+            differingSince = 0;
+            return;
         }
-        wallClocksDiffered = differ;
+        long now = timelines.clock().now();
+        differingSince = differingSince == 0 ? now : differingSince;
+        if (now - differingSince > MEMBERS_ANSWER_NANOS || standing.wallLeadNanos() > 0 || allMembersAnswer(standing)) {
+            doubt.raise(differingSince);
+            doubt.raise(now);
+        }
     }
 
     private static boolean allMembersAnswer(Standing standing) {
