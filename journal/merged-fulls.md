@@ -157,3 +157,9 @@ that the run asks for, and during those on four the machine had two or three tim
 | Yes | 4 | 71 s | 118 s | 163 s | 42, 83, 138 | **Failed** before its restores: the exported full was not pruned in time |
 | Yes | 4 | 77 s | 144 s | Never | 34, 85, 123 | **Failed** in the same way |
 | No | 4 | 61 s | 95 s | 118 s | 46, 86, 97 | **Failed** before its restores: a failed round's two files were left when the schedule was dropped |
+
+## Merging is still not the default
+
+It was to become the default once `--merge --continuous` passed every time. One more run, on four cores of a machine with a load of about 100, **failed** before its
+restores: only one of its two merges lost its worker. The worker began the first merge 35 s after its moment, and the collection had 35, 66 and 131 MB. We did not trace it, and changed nothing.
+An idle schedule that merges also makes [162 requests a minute](idle-rounds.md), where 60 are wanted.

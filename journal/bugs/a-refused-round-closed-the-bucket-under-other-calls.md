@@ -4,6 +4,7 @@
 
 **Cause.** `OpenCollection` closed its client at a refusal, while folding still used it.
 
-**Fix.** An opening counts its calls, and the last one closes it.
+**Fix.** An opening counts its calls, and the last one closes it. A worker printed the same exception at the end of a many-days run, so a call on a closed
+client now also fails in plain words, as one that may be tried again.
 
 **Test.** `OpenCollectionTest`.

@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
@@ -83,6 +84,8 @@ final class S3Bucket implements AutoCloseable {
                 clients.doubtCredentials();
             }
             throw S3Errors.refusal(action, addressOf(name), e);
+        } catch (RejectedExecutionException e) {
+            throw new ArchiveException("the connection for " + addressOf(name) + " has been closed", true, e);
         } catch (SdkException | UncheckedIOException | IllegalStateException e) {
             // The last is how the SDK reports a credential process that failed, or a closed connection pool.
             throw S3Errors.noAnswer(action, addressOf(name), e);

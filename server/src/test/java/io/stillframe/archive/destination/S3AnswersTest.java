@@ -168,6 +168,17 @@ class S3AnswersTest {
     }
 
     @Test
+    void aCallThatOutlivesItsCollectionFailsInPlainWords() {
+        handler = exchange -> answer(exchange, 200, "");
+        destination.put("file", FILE);
+        destination.close();
+
+        assertThatThrownBy(() -> destination.put("file", FILE))
+                .isInstanceOf(ArchiveException.class)
+                .hasMessageEndingWith("has been closed");
+    }
+
+    @Test
     void anUploadKeepsToItsRate() {
         handler = exchange -> answer(exchange, 200, "");
         UploadLimits tooSlowForItsTime = new UploadLimits(1 << 10, Duration.ofSeconds(2));
