@@ -3,6 +3,7 @@ package io.stillframe.client;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -319,7 +320,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     private void onFailure(Response.Failure failure) {
         problem = failure.message();
-        if (!unsettled && failure.equals(Response.Failure.OUTAGE_IN_DOUBT)) {
+        if (!unsettled && FailureKind.OUTAGE_IN_DOUBT.matches(failure)) {
             // It may last for minutes, and retries would hold up the requests that can be served.
             fail(failure.code(), failure.message());
             return;

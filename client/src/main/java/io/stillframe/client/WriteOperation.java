@@ -3,6 +3,7 @@ package io.stillframe.client;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.KeyLines;
 import io.stillframe.protocol.Limits;
@@ -405,7 +406,7 @@ final class WriteOperation<T> extends Operation<T> {
             // These depend only on the write, or are its recorded outcome, so they hold for every attempt.
             case ERR, CROSSGROUP, EXPIRED -> fail(failure.code(), failure.message());
             default -> {
-                if (isUnsettled() && !failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH)) {
+                if (isUnsettled() && !FailureKind.REPLY_TOO_LARGE.matches(failure)) {
                     retry();
                 } else {
                     fail(failure.code(), failure.message());

@@ -1,7 +1,7 @@
 package io.stillframe.gateway;
 
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Response;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.nio.charset.StandardCharsets;
@@ -86,7 +86,7 @@ sealed interface Reply {
         return switch (Futures.unwrap(thrown)) {
             case Refusal refusal -> refusal.reply();
             case StillframeException failure
-            when Response.Failure.NO_STATE_THEN.message().equals(failure.getMessage()) ->
+            when FailureKind.NO_STATE_THEN.matches(failure) ->
                 new Failure(ErrorCode.TOOOLD + " " + failure.getMessage());
             case StillframeException failure -> new Failure(prefix(failure.code()) + " " + failure.getMessage());
             default -> {

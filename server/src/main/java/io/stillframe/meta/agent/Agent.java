@@ -24,6 +24,7 @@ import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.FindLeaders;
 import io.stillframe.protocol.FindNodes;
 import io.stillframe.protocol.Locate;
@@ -33,7 +34,6 @@ import io.stillframe.range.MetaLease;
 import io.stillframe.range.Ranges;
 import io.stillframe.rpc.Errand;
 import io.stillframe.rpc.RpcCaller;
-import io.stillframe.rpc.server.Bans;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
@@ -316,7 +316,7 @@ public final class Agent implements Cluster, AutoCloseable {
 
     private <R> CompletableFuture<R> watched(String address, CompletableFuture<R> answer) {
         answer.whenComplete((_, failure) -> {
-            if (failure != null && Futures.messageOf(failure).equals(Bans.REFUSAL)) {
+            if (failure != null && FailureKind.CALLER_REMOVED.matches(Futures.unwrap(failure))) {
                 loop().execute(() -> config.host().onTurnedAway(address));
             }
         });

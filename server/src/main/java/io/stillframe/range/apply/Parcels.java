@@ -12,7 +12,6 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.raft.Leadership;
@@ -25,6 +24,7 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.run.Parcel;
@@ -352,11 +352,11 @@ public final class Parcels implements ParcelPost {
                     new StillframeException(ErrorCode.NOT_HERE, "node " + node.id() + " does not lead the range"));
         }
 
-        private void onOutcome(Response outcome) {
-            if (outcome instanceof Response.Done) {
+        private void onOutcome(WriteOutcome outcome) {
+            if (outcome instanceof WriteOutcome.TookEffect) {
                 applied.complete(null);
             } else {
-                applied.completeExceptionally(refusal("cannot confirm the parcel: " + outcome));
+                applied.completeExceptionally(refusal("cannot confirm the parcel: " + outcome.toResponse()));
             }
         }
     }

@@ -1,8 +1,6 @@
 package io.stillframe.range.hold;
 
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.TryId;
 import java.util.List;
@@ -18,10 +16,6 @@ public final class HeldKeys {
     public static final long NO_FLOOR = Long.MAX_VALUE;
 
     public static final HeldKeys NONE = new HeldKeys(Map.of(), Map.of(), List.of(), NO_FLOOR, NO_FLOOR, 0);
-
-    /** The answer to an entry or a read that meets a hold. Its leader tries again, so no client gets it. */
-    public static final Response.Failure REFUSAL =
-            new Response.Failure(ErrorCode.KEYS_HELD, "a transaction holds some of the keys");
 
     record Held(Access access, long floor) {}
 

@@ -3,9 +3,9 @@ package io.stillframe.range.replica;
 import static io.stillframe.runtime.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.protocol.Response;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.Leadership;
+import io.stillframe.range.state.WriteOutcome;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes and seals that this replica proposes as leader. The caller of each write is answered exactly once. */
 final class Proposals {
-    private record Proposal(long index, int bytes, Consumer<Response> reply) {}
+    private record Proposal(long index, int bytes, Consumer<WriteOutcome> reply) {}
 
     /** The newest empty entry that this leader logged for a reader, and the last change before it. */
     private record Seal(long index, long term, long changedAt) {}
@@ -31,7 +31,7 @@ final class Proposals {
         this.replica = replica;
     }
 
-    void write(byte[] command, Footprint footprint, LongUnaryOperator stamping, Consumer<Response> reply) {
+    void write(byte[] command, Footprint footprint, LongUnaryOperator stamping, Consumer<WriteOutcome> reply) {
         Leadership leadership = requireNonNull(replica.proposer());
         replica.marks.mark(footprint, replica.log.lastTimestamp());
         Entry entry = leadership.propose(Entry.Kind.DATA, command, stamping);
@@ -59,7 +59,7 @@ final class Proposals {
                 : replica.log.lastTimestamp();
     }
 
-    void onApplied(long index, Response outcome) {
+    void onApplied(long index, WriteOutcome outcome) {
         Proposal first = pending.peek();
         check(first == null || first.index() >= index, "every proposal is answered");
         if (first != null && first.index() == index) {
@@ -71,7 +71,7 @@ final class Proposals {
     void abandonAfter(long commit) {
         traces.clear();
         while (!pending.isEmpty() && pending.getLast().index() > commit) {
-            answer(pending.removeLast(), Replica.UNSETTLED);
+            answer(pending.removeLast(), new WriteOutcome.Unsettled());
         }
     }
 
@@ -79,7 +79,7 @@ final class Proposals {
         return pendingBytes;
     }
 
-    private void answer(Proposal proposal, Response outcome) {
+    private void answer(Proposal proposal, WriteOutcome outcome) {
         pendingBytes -= proposal.bytes();
         proposal.reply().accept(outcome);
     }

@@ -6,6 +6,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.Comparator;
@@ -28,7 +29,8 @@ final class CommitWait {
     private static final long PAUSE_NANOS_MAX = Duration.ofMillis(10).toNanos();
 
     private static final String NO_TIME = "this node has lost track of cluster time; see `stillframe status`";
-    private static final Response WRITE_UNSETTLED = new Response.Failure(ErrorCode.UNKNOWN, NO_TIME);
+    private static final WriteOutcome WRITE_UNSETTLED =
+            new WriteOutcome.Answer(new Response.Failure(ErrorCode.UNKNOWN, NO_TIME));
     static final Response READ_REFUSED = new Response.Failure(ErrorCode.UNAVAILABLE, NO_TIME);
 
     private static final Response NO_ROOM = new Response.Failure(ErrorCode.OVERLOADED, SnapshotGet.NO_ROOM);
@@ -36,10 +38,7 @@ final class CommitWait {
     /** A read's own charge is about this much. */
     private static final int UNCHARGED_BYTES_MAX = 1 << 10;
 
-    /** Stands in for the answer of a held step, and is sent to nobody. */
-    private static final Response DUE = new Response.Values(List.of());
-
-    private record Held(long timestamp, boolean write, long sinceNanos, Response response, Consumer<Response> reply) {}
+    private record Held(long timestamp, boolean write, long sinceNanos, Runnable due, Runnable overdue) {}
 
     private final Loop loop;
     private final ClusterClock clock;
@@ -54,11 +53,16 @@ final class CommitWait {
     }
 
     /** For the range loop. */
-    void answerWrite(long entryTimestamp, Response response, Consumer<Response> reply) {
+    void answerWrite(long entryTimestamp, WriteOutcome outcome, Consumer<WriteOutcome> reply) {
         if (held.isEmpty() && clock.hasPassed(entryTimestamp)) {
-            reply.accept(response);
+            reply.accept(outcome);
         } else {
-            hold(new Held(entryTimestamp, true, loop.nanoTime(), response, reply));
+            hold(new Held(
+                    entryTimestamp,
+                    true,
+                    loop.nanoTime(),
+                    () -> reply.accept(outcome),
+                    () -> reply.accept(WRITE_UNSETTLED)));
         }
     }
 
@@ -81,11 +85,11 @@ final class CommitWait {
         }
         long chargedBytes = bytes > UNCHARGED_BYTES_MAX ? bytes : 0;
         replies.take(chargedBytes);
-        Held read = new Held(revealed, false, loop.nanoTime(), response, due -> {
+        Consumer<Response> releasing = due -> {
             replies.release(chargedBytes);
             reply.accept(due);
-        });
-        loop.execute(() -> hold(read));
+        };
+        onceRevealable(revealed, () -> releasing.accept(response), releasing);
     }
 
     /** Any thread. Takes a step that reveals the timestamp once a read could, or else refuses as for a read. */
@@ -94,13 +98,7 @@ final class CommitWait {
             step.run();
             return;
         }
-        Held waiting = new Held(timestamp, false, loop.nanoTime(), DUE, outcome -> {
-            if (outcome instanceof Response.Failure) {
-                refusal.accept(outcome);
-            } else {
-                step.run();
-            }
-        });
+        Held waiting = new Held(timestamp, false, loop.nanoTime(), step, () -> refusal.accept(READ_REFUSED));
         loop.execute(() -> hold(waiting));
     }
 
@@ -126,9 +124,9 @@ final class CommitWait {
         }
         for (Held first = held.peek(); first != null; first = held.peek()) {
             if (first.write() ? clock.hasPassed(first.timestamp()) : clock.mayReveal(first.timestamp())) {
-                held.remove().reply().accept(first.response());
+                held.remove().due().run();
             } else if (loop.nanoTime() - first.sinceNanos() > PATIENCE_NANOS) {
-                held.remove().reply().accept(first.write() ? WRITE_UNSETTLED : READ_REFUSED);
+                held.remove().overdue().run();
             } else {
                 long pauseNanos = Math.min(clock.nanosUntilPassed(first.timestamp()), PAUSE_NANOS_MAX);
                 timer = loop.schedule(Duration.ofNanos(pauseNanos), this::release);

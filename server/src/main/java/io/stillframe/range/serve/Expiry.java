@@ -1,8 +1,6 @@
 package io.stillframe.range.serve;
 
 import io.stillframe.protocol.Request;
-import io.stillframe.protocol.Response;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.ReplicaView;
@@ -40,11 +38,10 @@ record Expiry(ClusterClock clock, Store store) {
     }
 
     /** Tells {@link ReadPath} which key's range to seal, and at what time. */
-    Response unsettled(Version stored, Read read) {
+    ReadOutcome unsettled(Version stored, Read read) {
         return Math.min(read.upTo(), clock.latest()) == Long.MAX_VALUE
-                ? CommitWait.READ_REFUSED
-                : new Response.Done(
-                        stored.expires(), new Span(stored.key(), stored.key().next()));
+                ? new ReadOutcome.Answer(CommitWait.READ_REFUSED)
+                : new ReadOutcome.ExpiryUnsettled(stored.key(), stored.expires());
     }
 
     private static @Nullable Version at(long time, Version stored, long settledAt) {

@@ -11,6 +11,7 @@ import io.stillframe.protocol.Write;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.state.WriteOutcome;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -38,10 +39,10 @@ record LagScreen(ClusterClock clock, ReplicaTable replicas, ReadPath reads, Wait
         };
     }
 
-    /** Goes on with the write, or answers it with a refusal, a redirect or {@code HeldKeys.REFUSAL}. */
-    void screen(Write write, Key routingKey, Consumer<Response> reply, Runnable goOn) {
+    /** Goes on with the write, or gives its outcome: a refusal, a redirect, or that its keys are held. */
+    void screen(Write write, Key routingKey, Consumer<WriteOutcome> reply, Runnable goOn) {
         if (clock.mayHaveMissed(write.deadline()) || write.steps().stream().anyMatch(LagScreen::givesLifetime)) {
-            reply.accept(refusal(routingKey));
+            reply.accept(new WriteOutcome.Answer(refusal(routingKey)));
             return;
         }
         List<Key> read = Stream.concat(
@@ -52,20 +53,23 @@ record LagScreen(ClusterClock clock, ReplicaTable replicas, ReadPath reads, Wait
         if (read.isEmpty()) {
             goOn.run();
         } else if (replica == null) {
-            reply.accept(new Response.Redirect(null));
+            reply.accept(new WriteOutcome.NotServed());
         } else {
             boolean tellsLifetime = write.steps().stream().anyMatch(Step.Inspect.class::isInstance);
-            reads.lookUp(replica, read, false, found -> {
-                if (!(found instanceof Response.Values values)) {
-                    reply.accept(found);
-                } else if (values.versions().stream()
-                        .filter(version -> version.hasDeadline() && !clock.hasPassed(version.expires()))
-                        .anyMatch(version -> tellsLifetime || mayHaveExpired(version))) {
-                    reply.accept(refusal(routingKey));
-                } else {
-                    goOn.run();
-                }
-            });
+            reads.lookUp(
+                    replica,
+                    read,
+                    false,
+                    found -> {
+                        if (found.stream()
+                                .filter(version -> version.hasDeadline() && !clock.hasPassed(version.expires()))
+                                .anyMatch(version -> tellsLifetime || mayHaveExpired(version))) {
+                            reply.accept(new WriteOutcome.Answer(refusal(routingKey)));
+                        } else {
+                            goOn.run();
+                        }
+                    },
+                    reply);
         }
     }
 

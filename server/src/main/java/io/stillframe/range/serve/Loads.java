@@ -10,6 +10,7 @@ import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.state.FenceToken;
 import io.stillframe.range.state.Fences;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.range.state.WriteOutcome;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -39,10 +40,17 @@ final class Loads {
 
     private final class UncheckedLoad extends Pending {
         private final Request.Load load;
+        private final Consumer<Response> reply;
 
         UncheckedLoad(Request.Load load, Consumer<Response> reply) {
-            super(room, load.routingKey(), 0, reply);
+            super(room, load.routingKey(), 0);
             this.load = load;
+            this.reply = reply;
+        }
+
+        @Override
+        void send(Response response) {
+            reply.accept(response);
         }
 
         @Override
@@ -62,10 +70,9 @@ final class Loads {
                     replica.marks.endLoad(span);
                     // The sender goes on from the end of the span, which a merge may have moved past the rows.
                     reply.accept(
-                            outcome instanceof Response.Done done
-                                    ? new Response.Done(
-                                            done.timestamp(), done.range().intersect(view.served()))
-                                    : outcome);
+                            outcome instanceof WriteOutcome.TookEffect(long timestamp, Span range)
+                                    ? new Response.Done(timestamp, range.intersect(view.served()))
+                                    : outcome.toResponse());
                 });
             } else {
                 abandon();
@@ -73,12 +80,12 @@ final class Loads {
             return true;
         }
 
-        private void logMissing(Replica replica, ReplicaView view, List<Version> rows, Consumer<Response> then) {
+        private void logMissing(Replica replica, ReplicaView view, List<Version> rows, Consumer<WriteOutcome> then) {
             stored.findMissing(replica, view, rows, found -> {
                 if (!(found instanceof Response.Rows missing)) {
-                    then.accept(found);
+                    then.accept(new WriteOutcome.Answer(found));
                 } else if (missing.versions().isEmpty()) {
-                    then.accept(new Response.Done(replica.view().appliedAt(), view.served()));
+                    then.accept(new WriteOutcome.TookEffect(replica.view().appliedAt(), view.served()));
                 } else {
                     room.submit(new CheckedLoad(new LogCommand.Load(load.job(), missing.versions()), view, then));
                 }
@@ -90,7 +97,7 @@ final class Loads {
     private final class CheckedLoad extends WritePath.PendingWrite {
         private final ReplicaView checked;
 
-        CheckedLoad(LogCommand.Load load, ReplicaView checked, Consumer<Response> reply) {
+        CheckedLoad(LogCommand.Load load, ReplicaView checked, Consumer<WriteOutcome> reply) {
             writes.super(new Proposal(load, 0), Footprint.ANY_KEY, reply);
             this.checked = checked;
         }

@@ -1,7 +1,6 @@
 package io.stillframe.range.serve;
 
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.MetaLease;
@@ -11,6 +10,7 @@ import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.MetaRows;
+import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -143,7 +143,7 @@ public final class MetaTerm implements MetaLease, Waiter {
         while (!unproposed.isEmpty() && replica.proposer() != null) {
             Commit commit = unproposed.remove();
             replica.propose(commit.command(), outcome -> {
-                if (outcome instanceof Response.Done) {
+                if (outcome instanceof WriteOutcome.TookEffect) {
                     commit.done().complete(null);
                 } else {
                     fail(commit);

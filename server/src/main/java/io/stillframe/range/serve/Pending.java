@@ -4,7 +4,6 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.Waiter;
-import java.util.function.Consumer;
 
 /** A request in the {@link WaitingRoom}. It follows its key through splits and merges, and is answered exactly once. */
 abstract class Pending implements Waiter, Runnable {
@@ -13,14 +12,12 @@ abstract class Pending implements Waiter, Runnable {
     /** A timestamp that the clock must reach first, or 0. */
     final long notBefore;
 
-    final Consumer<Response> reply;
     private final WaitingRoom room;
 
-    Pending(WaitingRoom room, Key key, long notBefore, Consumer<Response> reply) {
+    Pending(WaitingRoom room, Key key, long notBefore) {
         this.room = room;
         this.key = key;
         this.notBefore = notBefore;
-        this.reply = reply;
     }
 
     /** Returns false if it must wait for the replica to change. Otherwise it has seen to its answer. */
@@ -54,7 +51,10 @@ abstract class Pending implements Waiter, Runnable {
         answer(new Response.Redirect(null));
     }
 
+    /** For a request that ends here, before it has been tried. */
     void answer(Response response) {
-        reply.accept(room.routed(key, response));
+        send(room.routed(key, response));
     }
+
+    abstract void send(Response response);
 }

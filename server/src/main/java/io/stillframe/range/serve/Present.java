@@ -47,7 +47,7 @@ final class Present {
     }
 
     /** Passes on a time that the replica has chosen as leaseholder, or else a redirect or a refusal. */
-    void reveal(Replica replica, Response.Done now, Consumer<Response> reply) {
+    void reveal(Replica replica, ReadOutcome.Time now, Consumer<Response> reply) {
         if (clock.outlastsPowerCut(now.timestamp())) {
             oncePassed(replica, now, reply);
         } else {
@@ -70,7 +70,7 @@ final class Present {
         CompletableFuture<LeaseTime> revealed = new CompletableFuture<>();
         reveal(
                 liveliest,
-                new Response.Done(time.timestamp(), liveliest.view().served()),
+                new ReadOutcome.Time(time.timestamp(), liveliest.view().served()),
                 outcome -> revealed.complete(outcome instanceof Response.Done ? time : UNKNOWN));
         return revealed;
     }
@@ -96,16 +96,19 @@ final class Present {
         return !replica.hasApplied(replica.marks.newest());
     }
 
-    private void oncePassed(Replica replica, Response.Done now, Consumer<Response> reply) {
-        commitWaits.of(replica).onceRevealable(now.timestamp(), () -> reply.accept(now), reply);
+    private void oncePassed(Replica replica, ReadOutcome.Time now, Consumer<Response> reply) {
+        commitWaits
+                .of(replica)
+                .onceRevealable(
+                        now.timestamp(), () -> reply.accept(new Response.Done(now.timestamp(), now.range())), reply);
     }
 
     private final class AfterSeal implements Waiter {
-        private final Response.Done now;
+        private final ReadOutcome.Time now;
         private final boolean mayBeStuck;
         private final Consumer<Response> reply;
 
-        AfterSeal(Response.Done now, boolean mayBeStuck, Consumer<Response> reply) {
+        AfterSeal(ReadOutcome.Time now, boolean mayBeStuck, Consumer<Response> reply) {
             this.mayBeStuck = mayBeStuck;
             this.now = now;
             this.reply = reply;

@@ -7,15 +7,17 @@ import io.stillframe.environment.Knob;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.ReadTimer;
 import io.stillframe.range.clock.ClusterClock;
-import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
+import io.stillframe.range.serve.ReadOutcome.Answer;
+import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,29 +80,42 @@ final class ReadPath {
     }
 
     private void serveAt(Replica replica, Read read, Consumer<Response> caller) {
-        start(replica, read, caller instanceof ReadTimer timer ? timer : null, response -> {
-            if (HeldKeys.REFUSAL.equals(response)) {
-                serveAt(replica, read.afterHolds(clock, replicas), caller);
-            } else if (read.request() instanceof Request.Get && response instanceof Response.Done unsettled) {
-                room.submit(new PendingExpiry(unsettled.range().start(), unsettled.timestamp(), read, caller));
-            } else if (response instanceof Response.Done now) {
-                present.reveal(replica, now, caller);
-            } else {
-                commitWaits.of(replica).answerRead(read.request(), response, caller);
+        start(replica, read, caller instanceof ReadTimer timer ? timer : null, outcome -> {
+            switch (outcome) {
+                case ReadOutcome.Held() -> serveAt(replica, read.afterHolds(clock, replicas), caller);
+                case ReadOutcome.ExpiryUnsettled(Key key, long deadline) ->
+                    room.submit(new PendingExpiry(key, deadline, read, caller));
+                case ReadOutcome.Time now -> present.reveal(replica, now, caller);
+                case Answer(Response response) -> commitWaits.of(replica).answerRead(read.request(), response, caller);
             }
         });
     }
 
     /**
-     * Any thread. Reads the newest versions of one replica's keys for a write, whose own commit wait will cover them. The values may be left out. It gets {@link HeldKeys#REFUSAL} if a transaction may be about to change one.
+     * Any thread. Reads the newest versions of one replica's keys for a write, whose own commit wait will cover them. The
+     * values may be left out. If it finds none to go on with, {@code otherwise} gets the write's outcome.
      */
-    void lookUp(Replica replica, List<Key> keys, boolean afterEarlierWrites, Consumer<Response> reply) {
+    void lookUp(
+            Replica replica,
+            List<Key> keys,
+            boolean afterEarlierWrites,
+            Consumer<List<Version>> found,
+            Consumer<WriteOutcome> otherwise) {
         Request get = new Request.Get(keys, Request.LATEST);
         EarlierWrites earlier = afterEarlierWrites ? null : EarlierWrites.NONE;
-        start(replica, new Read(get, ClusterClock.Passed.NOTHING, earlier, true, Confirmations.NO_ROUND), null, reply);
+        Read read = new Read(get, ClusterClock.Passed.NOTHING, earlier, true, Confirmations.NO_ROUND);
+        start(replica, read, null, outcome -> {
+            switch (outcome) {
+                case Answer(Response.Values values) -> found.accept(values.versions());
+                case Answer(Response refusal) -> otherwise.accept(new WriteOutcome.Answer(refusal));
+                case ReadOutcome.Held() -> otherwise.accept(new WriteOutcome.Held());
+                case ReadOutcome.Time _, ReadOutcome.ExpiryUnsettled _ ->
+                    throw new IllegalStateException("a look-up shows neither the time nor an expiry");
+            }
+        });
     }
 
-    private void start(Replica replica, Read arrived, @Nullable ReadTimer timer, Consumer<Response> reply) {
+    private void start(Replica replica, Read arrived, @Nullable ReadTimer timer, Consumer<ReadOutcome> reply) {
         // This comes first. Until the clock has heard the round, a write without a mark may yet be stamped before the
         // read arrived.
         if (awaitsConfirmations(replica, arrived, timer, reply)) {
@@ -122,13 +137,13 @@ final class ReadPath {
     }
 
     /** Its keys may be another replica's by now. */
-    private void startAgain(Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
+    private void startAgain(Read read, @Nullable ReadTimer timer, Consumer<ReadOutcome> reply) {
         if (timer != null) {
             timer.onWaitEnded();
         }
         Replica replica = replicas.floor(read.request().routingKey());
         if (replica == null) {
-            reply.accept(new Response.Redirect(null));
+            reply.accept(new Answer(new Response.Redirect(null)));
         } else {
             start(replica, read, timer, reply);
         }
@@ -136,7 +151,7 @@ final class ReadPath {
 
     /** If so, the read starts again once it has them. */
     private boolean awaitsConfirmations(
-            Replica replica, Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
+            Replica replica, Read read, @Nullable ReadTimer timer, Consumer<ReadOutcome> reply) {
         List<ReplicaView> views = unconfirmedViews(replica, read);
         if (views.isEmpty()) {
             return false;
@@ -187,9 +202,9 @@ final class ReadPath {
         private final Replica awaited;
         private final Read read;
         private final @Nullable ReadTimer timer;
-        private final Consumer<Response> reply;
+        private final Consumer<ReadOutcome> reply;
 
-        AfterEarlierWrites(Replica awaited, Read read, @Nullable ReadTimer timer, Consumer<Response> reply) {
+        AfterEarlierWrites(Replica awaited, Read read, @Nullable ReadTimer timer, Consumer<ReadOutcome> reply) {
             this.awaited = awaited;
             this.read = read;
             this.timer = timer;
@@ -217,42 +232,60 @@ final class ReadPath {
 
         @Override
         public void abandon() {
-            reply.accept(new Response.Redirect(room.route(read.request().routingKey())));
+            reply.accept(
+                    new Answer(new Response.Redirect(room.route(read.request().routingKey()))));
         }
     }
 
     /** A read that waits for a lease or a seal. */
     private final class PendingRead extends Pending {
         private final Read read;
+        private final Consumer<ReadOutcome> reply;
 
-        PendingRead(Read read, Consumer<Response> reply) {
-            super(room, read.request().routingKey(), read.sealNeeded(), reply);
+        PendingRead(Read read, Consumer<ReadOutcome> reply) {
+            super(room, read.request().routingKey(), read.sealNeeded());
+            this.reply = reply;
             this.read = read;
         }
 
         @Override
         boolean tryAt(Replica replica) {
             replica.seal(notBefore);
-            if (awaitsConfirmations(replica, read, null, this::answer)) {
+            if (awaitsConfirmations(replica, read, null, this::onOutcome)) {
                 return true;
             }
             if (read.earlier() != null) {
-                return reads.tryServe(replica, read, this::answer);
+                return reads.tryServe(replica, read, this::onOutcome);
             }
             boolean serves = replica.view().serves(key);
             if (serves) {
-                start(replica, read, null, this::answer);
+                start(replica, read, null, this::onOutcome);
             }
             return serves;
+        }
+
+        private void onOutcome(ReadOutcome outcome) {
+            if (outcome instanceof Answer(Response response)) {
+                answer(response);
+            } else {
+                reply.accept(outcome);
+            }
+        }
+
+        @Override
+        void send(Response response) {
+            reply.accept(new Answer(response));
         }
     }
 
     /** A get that waits until the range of one of its keys is sealed at that key's deadline. See {@link Expiry}. */
     private final class PendingExpiry extends Pending {
         private final Read read;
+        private final Consumer<Response> reply;
 
         PendingExpiry(Key key, long deadline, Read read, Consumer<Response> reply) {
-            super(room, key, deadline, reply);
+            super(room, key, deadline);
+            this.reply = reply;
             this.read = read.afterDeadline(deadline, clock);
         }
 
@@ -269,7 +302,7 @@ final class ReadPath {
 
         /** The key may not be the one that the client routes by, and the deadline is no timestamp of the client's. */
         @Override
-        void answer(Response refusal) {
+        void send(Response refusal) {
             reply.accept(new Response.Redirect(room.route(read.request().routingKey())));
         }
     }

@@ -3,7 +3,6 @@ package io.stillframe.range.serve;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.TryId;
 import io.stillframe.range.hold.Access;
@@ -15,6 +14,7 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,12 +40,12 @@ final class Turns {
 
     private final Loop loop;
     private final ReplicaTable replicas;
-    private final BiConsumer<Proposal, Consumer<Response>> propose;
+    private final BiConsumer<Proposal, Consumer<WriteOutcome>> propose;
     private final Map<Key, NavigableSet<Long>> lines = new HashMap<>();
     private final Map<Integer, Integer> linesByHash = new HashMap<>();
     private long lastTicket;
 
-    Turns(Loop loop, ReplicaTable replicas, BiConsumer<Proposal, Consumer<Response>> propose) {
+    Turns(Loop loop, ReplicaTable replicas, BiConsumer<Proposal, Consumer<WriteOutcome>> propose) {
         this.loop = loop;
         this.replicas = replicas;
         this.propose = propose;
@@ -60,15 +60,15 @@ final class Turns {
         return lines.keySet().stream().anyMatch(span::contains);
     }
 
-    /** Proposes the write again whenever its keys look free. Once its patience ends, it gets {@link HeldKeys#REFUSAL}. */
-    void await(Proposal proposal, Consumer<Response> reply) {
+    /** Proposes the write again whenever its keys look free. Once its patience ends, its outcome is {@link WriteOutcome.Held}. */
+    void await(Proposal proposal, Consumer<WriteOutcome> reply) {
         loop.dispatch(() -> new Turn(proposal, reply).queue());
     }
 
     private final class Turn implements Waiter {
         private final long ticket;
         private final Proposal proposal;
-        private final Consumer<Response> reply;
+        private final Consumer<WriteOutcome> reply;
         private final Map<Key, KeyUse> uses;
         private final Set<Key> inLineFor = new LinkedHashSet<>();
         private final long deadlineNanos;
@@ -81,7 +81,7 @@ final class Turns {
 
         private @Nullable Key blocker;
 
-        Turn(Proposal proposal, Consumer<Response> reply) {
+        Turn(Proposal proposal, Consumer<WriteOutcome> reply) {
             // One with watches keeps its place while they are looked up, so a stream of those could starve the line.
             boolean goesFirst = proposal.command() instanceof LogCommand.Decide && !Watches.areIn(proposal.write());
             this.ticket = ++lastTicket - (goesFirst ? HEAD_START : 0);
@@ -167,8 +167,8 @@ final class Turns {
             };
         }
 
-        private void onOutcome(Response outcome) {
-            if (outcome.equals(HeldKeys.REFUSAL)) {
+        private void onOutcome(WriteOutcome outcome) {
+            if (outcome instanceof WriteOutcome.Held) {
                 alone = true;
                 queue();
             } else {
@@ -180,7 +180,7 @@ final class Turns {
         @Override
         public void abandon() {
             leaveLines();
-            reply.accept(HeldKeys.REFUSAL);
+            reply.accept(new WriteOutcome.Held());
         }
 
         private void joinLine(Key key) {

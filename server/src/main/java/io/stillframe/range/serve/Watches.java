@@ -13,6 +13,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.state.Fences;
+import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -82,11 +83,11 @@ final class Watches {
     }
 
     /** Any thread. */
-    void propose(Proposal proposal, Consumer<Response> reply) {
+    void propose(Proposal proposal, Consumer<WriteOutcome> reply) {
         Key key = proposal.command().routingKey();
         Replica replica = replicas.floor(key);
         if (replica == null) {
-            reply.accept(new Response.Redirect(null));
+            reply.accept(new WriteOutcome.NotServed());
             return;
         }
         ReplicaView view = replica.view();
@@ -100,24 +101,19 @@ final class Watches {
             if (since <= replica.view().appliedAt() || found instanceof Response.Values) {
                 propose(proposal, reply);
             } else {
-                reply.accept(found);
+                reply.accept(new WriteOutcome.Answer(found));
             }
         });
     }
 
-    private void lookUp(Proposal proposal, Baseline baseline, Consumer<Response> reply) {
+    private void lookUp(Proposal proposal, Baseline baseline, Consumer<WriteOutcome> reply) {
         List<Key> keys = proposal.write().conditions().stream()
                 .filter(Condition.UnchangedSince.class::isInstance)
                 .map(Condition::key)
                 .toList();
-        reads.lookUp(baseline.replica(), keys, baseline.reserved() != null, found -> {
-            if (!(found instanceof Response.Values values)) {
-                release(baseline);
-                reply.accept(found);
-                return;
-            }
+        Consumer<List<Version>> found = versions -> {
             Fences fences = baseline.replica().view().shape().fences();
-            Resolved resolved = resolve(proposal, values.versions(), fences);
+            Resolved resolved = resolve(proposal, versions, fences);
             // One that is bound to fail is logged all the same, since an earlier attempt may have been applied.
             Footprint footprint = resolved.changed() ? Footprint.NONE : proposal.footprint();
             if (resolved.changed() || resolved.absent().isEmpty()) {
@@ -126,6 +122,10 @@ final class Watches {
             } else {
                 room.submit(new GuardedWrite(proposal, resolved, footprint, baseline, reply));
             }
+        };
+        reads.lookUp(baseline.replica(), keys, baseline.reserved() != null, found, outcome -> {
+            release(baseline);
+            reply.accept(outcome);
         });
     }
 
@@ -148,7 +148,7 @@ final class Watches {
                 Resolved resolved,
                 Footprint footprint,
                 Baseline baseline,
-                Consumer<Response> reply) {
+                Consumer<WriteOutcome> reply) {
             writes.super(resolved.proposal(), footprint, reply);
             this.original = original;
             this.absent = Footprint.of(resolved.absent());

@@ -18,6 +18,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.WriteCost;
+import io.stillframe.range.state.WriteOutcome;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ final class WritePath {
     }
 
     /** Any thread. Its conditions must be such as every replica can evaluate; see {@link Watches}. */
-    void propose(Proposal proposal, Footprint footprint, Consumer<Response> reply) {
+    void propose(Proposal proposal, Footprint footprint, Consumer<WriteOutcome> reply) {
         PendingWrite write = new PendingWrite(proposal, footprint, reply);
         if (proposal.hasTurn() && room.isOnLoopOf(write.key)) {
             room.place(write);
@@ -80,20 +81,24 @@ final class WritePath {
     }
 
     /** Any thread. A client whose write has waited in vain is told only to try again. */
-    void awaitTurn(Proposal proposal, Consumer<Response> reply) {
+    void awaitTurn(Proposal proposal, Consumer<WriteOutcome> reply) {
         Replica replica = replicas.floor(proposal.command().routingKey());
         Turns ofItsLoop = replica == null ? turns.any() : turns.of(replica);
         ofItsLoop.await(
                 proposal,
                 outcome -> reply.accept(
-                        proposal.command() instanceof LogCommand.Attempt attempt && outcome.equals(HeldKeys.REFUSAL)
-                                ? new Response.Redirect(room.route(attempt.routingKey()))
+                        proposal.command() instanceof LogCommand.Attempt attempt && outcome instanceof WriteOutcome.Held
+                                ? redirect(attempt.routingKey())
                                 : outcome));
+    }
+
+    private WriteOutcome redirect(Key key) {
+        return new WriteOutcome.Answer(new Response.Redirect(room.route(key)));
     }
 
     /** Any thread. For a step of a restore. */
     void restore(Request step, Consumer<Response> reply) {
-        propose(new Proposal(LogCommand.of(step), 0), Footprint.ANY_KEY, reply);
+        propose(new Proposal(LogCommand.of(step), 0), Footprint.ANY_KEY, new ToCaller(reply));
     }
 
     /** Any thread. Lifting reveals the restore, so whatever its readers write next must be stamped above its visible time. */
@@ -107,13 +112,17 @@ final class WritePath {
                 .any()
                 .onceRevealable(
                         lift.visibleAt(),
-                        () -> propose(new Proposal(LogCommand.of(lift), lift.visibleAt()), Footprint.ANY_KEY, reply),
+                        () -> propose(
+                                new Proposal(LogCommand.of(lift), lift.visibleAt()),
+                                Footprint.ANY_KEY,
+                                new ToCaller(reply)),
                         reply);
     }
 
     /** A write that waits to be logged. It keeps only its command, which says it all in a fraction of the memory. */
     class PendingWrite extends Pending {
         final Footprint footprint;
+        final Consumer<WriteOutcome> reply;
         private final byte[] command;
         private final boolean isAttempt;
         private final boolean isPrepare;
@@ -127,8 +136,9 @@ final class WritePath {
         private boolean mayCostLess;
         private long stamp;
 
-        PendingWrite(Proposal proposal, Footprint footprint, Consumer<Response> reply) {
-            super(room, proposal.command().routingKey(), proposal.notBefore(), reply);
+        PendingWrite(Proposal proposal, Footprint footprint, Consumer<WriteOutcome> reply) {
+            super(room, proposal.command().routingKey(), proposal.notBefore());
+            this.reply = reply;
             LogCommand.Routed routed = proposal.command();
             this.footprint = footprint;
             this.command = routed.encode();
@@ -222,14 +232,14 @@ final class WritePath {
             if (isPrepare) {
                 replica.marks.onPrepared();
             }
-            if (reply instanceof WriteTrace trace) {
+            if (reply instanceof ToCaller(WriteTrace trace)) {
                 replica.trace(trace);
             }
         }
 
         private void onHeld() {
             if (patience.isZero()) {
-                reply.accept(HeldKeys.REFUSAL);
+                reply.accept(new WriteOutcome.Held());
             } else {
                 awaitTurn(
                         new Proposal(
@@ -239,32 +249,33 @@ final class WritePath {
         }
 
         /** Its entry has been applied or given up. The answer waits for cluster time to pass its stamp. */
-        private void onOutcome(Response outcome, CommitWait commitWait) {
+        private void onOutcome(WriteOutcome outcome, CommitWait commitWait) {
             disk.release(cost);
-            if (outcome.equals(HeldKeys.REFUSAL)) {
-                onHeld();
-                return;
-            }
-            if (reply instanceof WriteTrace trace) {
+            if (reply instanceof ToCaller(WriteTrace trace) && !(outcome instanceof WriteOutcome.Held)) {
                 trace.end(WriteTrace.Stage.APPLY);
             }
-            boolean revealsNothing = outcome instanceof Response.Redirect || outcome.equals(Replica.UNSETTLED);
-            if (revealsNothing) {
-                reply.accept(room.routed(key, outcome));
-            } else if (isAttempt && outcome instanceof Response.Done) {
-                commitWait.answerWrite(stamp, outcome, this::answerFromHistory);
-            } else {
-                commitWait.answerWrite(stamp, outcome, reply);
+            switch (outcome) {
+                case WriteOutcome.Held() -> onHeld();
+                case WriteOutcome.NotServed() -> reply.accept(redirect(key));
+                case WriteOutcome.Unsettled() -> reply.accept(outcome);
+                case WriteOutcome.ResultsLost _
+                when isAttempt -> commitWait.answerWrite(stamp, outcome, this::answerFromHistory);
+                case WriteOutcome.ResultsLost _, WriteOutcome.TookEffect _, WriteOutcome.Answer _ ->
+                    commitWait.answerWrite(stamp, outcome, reply);
             }
         }
 
-        /** Its receipt has only a timestamp. */
-        private void answerFromHistory(Response due) {
-            if (due instanceof Response.Done applied) {
-                lostReplies.rebuild(key, command, applied.timestamp(), applied.timestamp() < stamp, reply);
+        private void answerFromHistory(WriteOutcome due) {
+            if (due instanceof WriteOutcome.ResultsLost(long appliedAt)) {
+                lostReplies.rebuild(key, command, appliedAt, appliedAt < stamp, this::send);
             } else {
                 reply.accept(due);
             }
+        }
+
+        @Override
+        final void send(Response response) {
+            reply.accept(new WriteOutcome.Answer(response));
         }
     }
 }

@@ -1,7 +1,6 @@
 package io.stillframe.range.state;
 
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Response;
 import io.stillframe.range.hold.HeldKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Applied(
         RangeShape shape,
         LogPosition position,
-        List<Response> outcomes,
+        List<WriteOutcome> outcomes,
         long[] hashes,
         @Nullable RangeState born,
         Tombstone tombstoneOfBorn,
@@ -30,7 +29,7 @@ public record Applied(
     Applied(
             RangeShape shape,
             LogPosition position,
-            List<Response> outcomes,
+            List<WriteOutcome> outcomes,
             long[] hashes,
             @Nullable RangeState born,
             List<Key> coldKeys,

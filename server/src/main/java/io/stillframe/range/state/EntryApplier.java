@@ -14,7 +14,6 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.Membership;
-import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.hold.Holds;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.row.Clearing;
@@ -37,12 +36,11 @@ import org.jspecify.annotations.Nullable;
  * {@code journal/at-most-once-writes.md}.
  */
 final class EntryApplier {
-    /** The keys left the range, or it froze, after the entry was proposed. */
-    private static final Response NOT_SERVED = new Response.Redirect(null);
+    private static final WriteOutcome FENCED = new WriteOutcome.Answer(Fences.REFUSAL);
 
     /** It leaves no receipt, and the coordinator tries again. */
-    private static final Response VOTE_OUTDATED =
-            new Response.Failure(ErrorCode.KEYS_HELD, "a deadline passed between a vote and the decision");
+    private static final WriteOutcome VOTE_OUTDATED = new WriteOutcome.Answer(
+            new Response.Failure(ErrorCode.KEYS_HELD, "a deadline passed between a vote and the decision"));
 
     private final ApplyTask task;
     private final RangeState state;
@@ -80,7 +78,7 @@ final class EntryApplier {
 
     Applied run() {
         List<Entry> entries = task.entries();
-        List<Response> outcomes = new ArrayList<>(entries.size());
+        List<WriteOutcome> outcomes = new ArrayList<>(entries.size());
         long[] hashes = new long[entries.size()];
         if (state.parked && entries.getFirst().index() > state.applied.index() + 1) {
             // This task was on its way when the one before it stopped. Its entries will be handed over again.
@@ -119,13 +117,13 @@ final class EntryApplier {
         return bytes == 0 || diskRoom.test(bytes) ? 0 : bytes;
     }
 
-    private Response applyAndHash(Entry entry, @Nullable LogCommand command) {
+    private WriteOutcome applyAndHash(Entry entry, @Nullable LogCommand command) {
         if (state.form == LogForm.POSITIONAL && command != null && turnsTagged(entry)) {
             state.form = LogForm.TAGGED;
             effects = new RunningHash(0);
         }
         RangeShape before = state.shape;
-        Response response = command == null ? applyBare(entry) : apply(command, entry);
+        WriteOutcome outcome = command == null ? applyBare(entry) : apply(command, entry);
         if (state.shape != before) {
             effects.addReshaped(state.shape, timestamp);
         }
@@ -139,7 +137,7 @@ final class EntryApplier {
             born.form = state.form;
             born.hash = state.hash;
         }
-        return response;
+        return outcome;
     }
 
     /** A frozen range keeps its form and its hash, since its replicas may be at different entries when they are merged. */
@@ -214,21 +212,21 @@ final class EntryApplier {
         return version != null ? version : batch.latest(key);
     }
 
-    private Response applyBare(Entry entry) {
+    private WriteOutcome applyBare(Entry entry) {
         if (entry.kind() == Entry.Kind.MEMBERSHIP) {
             state.shape = state.shape.with(Membership.decode(entry.payload()));
         }
         return done();
     }
 
-    private Response apply(LogCommand command, Entry entry) {
+    private WriteOutcome apply(LogCommand command, Entry entry) {
         switch (command) {
             case LogCommand.Routed routed -> {
                 return serve(routed, entry);
             }
             case LogCommand.Ingest ingest -> {
                 if (!ingest.fits(state.shape)) {
-                    return NOT_SERVED;
+                    return new WriteOutcome.NotServed();
                 }
                 batch.ingest(ingest.parcel(), timestamp);
                 effects.addIngested(ingest.parcel(), timestamp);
@@ -244,10 +242,10 @@ final class EntryApplier {
         return done();
     }
 
-    private Response serve(LogCommand.Routed command, Entry entry) {
+    private WriteOutcome serve(LogCommand.Routed command, Entry entry) {
         Span span = state.shape.span();
         if (state.shape.isFrozen() || !liesIn(command, span)) {
-            return NOT_SERVED;
+            return new WriteOutcome.NotServed();
         }
         Fences fences = state.shape.fences();
         return switch (command) {
@@ -255,7 +253,7 @@ final class EntryApplier {
             case LogCommand.HoldSpan hold -> holdSpan(hold, span.intersect(hold.span()));
             case LogCommand.Decide decide -> write(decide.attempt(), decide);
             case LogCommand.Prepare prepare ->
-                isFenced(prepare.write()) ? Fences.REFUSAL : transactions.prepare(prepare, effects, replies);
+                isFenced(prepare.write()) ? FENCED : transactions.prepare(prepare, effects, replies);
             case LogCommand.Resolve _, LogCommand.Raise _, LogCommand.Forget _ -> {
                 TransactionApplier.settle(state.openHolds(), command, put);
                 journal.addSettlement(state, entry.payload());
@@ -277,35 +275,35 @@ final class EntryApplier {
                         && !writing.write().liesIn(span));
     }
 
-    private Response holdSpan(LogCommand.HoldSpan hold, Span part) {
+    private WriteOutcome holdSpan(LogCommand.HoldSpan hold, Span part) {
         if (state.shape.fences().hide(part, Request.LATEST, Request.NO_JOB)) {
-            return Fences.REFUSAL;
+            return FENCED;
         }
-        return transactions.holdSpan(hold, part, effects) ? done() : HeldKeys.REFUSAL;
+        return transactions.holdSpan(hold, part, effects) ? done() : new WriteOutcome.Held();
     }
 
     /** The fence stops new prepares at once. Its job hears of it only once the old ones have ended, and asks again until then. */
-    private Response fence(long job, Span part) {
+    private WriteOutcome fence(long job, Span part) {
         boolean held = state.peekAtHolds().isAnyHeld(part);
-        Response raised = setFences(state.shape.fences().raise(job, part, held ? Fences.DRAINING : timestamp));
-        return raised instanceof Response.Done && held ? NOT_SERVED : raised;
+        WriteOutcome raised = setFences(state.shape.fences().raise(job, part, held ? Fences.DRAINING : timestamp));
+        return raised instanceof WriteOutcome.TookEffect && held ? new WriteOutcome.NotServed() : raised;
     }
 
-    private Response write(LogCommand.Attempt attempt, LogCommand.@Nullable Decide decide) {
+    private WriteOutcome write(LogCommand.Attempt attempt, LogCommand.@Nullable Decide decide) {
         Sessions sessions = state.sessions(timestamp);
-        Response screened = sessions.screen(attempt, timestamp);
+        WriteOutcome screened = sessions.screen(attempt, timestamp);
         if (screened != null) {
             return screened;
         }
         if (isFenced(attempt.write())) {
-            return Fences.REFUSAL;
+            return FENCED;
         }
         if (decide != null && timestamp >= decide.validBefore()) {
             return VOTE_OUTDATED;
         }
         Outcome outcome = decide == null ? transactions.write(null, attempt.write()) : transactions.decide(decide);
         if (outcome == null) {
-            return HeldKeys.REFUSAL;
+            return new WriteOutcome.Held();
         }
         effects.addOutcome(outcome);
         // A decider knows only its own part's results.
@@ -313,7 +311,7 @@ final class EntryApplier {
                 decide != null && outcome instanceof Outcome.Written ? new Outcome.ResultsDropped(timestamp) : outcome;
         Receipt receipt = sessions.add(Receipt.of(attempt, kept), timestamp);
         journal.addReceipt(state, receipt);
-        return receipt.hasLostItsReply() ? replies.admit(outcome) : outcome.toResponse();
+        return receipt.hasLostItsReply() ? replies.admit(outcome) : outcome.forProposer();
     }
 
     private Outcome evaluate(Write write, Consumer<Version> versions) {
@@ -343,13 +341,13 @@ final class EntryApplier {
     }
 
     /** Loads the rows that lie in this range. The reply's span tells the sender which those were. */
-    private Response load(LogCommand.Load load) {
+    private WriteOutcome load(LogCommand.Load load) {
         Span span = state.shape.span();
         Fences fences = state.shape.fences();
         List<Version> rows =
                 load.rows().stream().takeWhile(row -> span.endsAfter(row.key())).toList();
         if (!rows.stream().allMatch(row -> fences.admitLoad(load.job(), row.key()))) {
-            return Fences.REFUSAL;
+            return FENCED;
         }
         for (Version row : rows) {
             put(new Version(row.key(), timestamp, row.value(), row.expires()));
@@ -357,18 +355,18 @@ final class EntryApplier {
         return done();
     }
 
-    private Response discard(long job, Span part) {
+    private WriteOutcome discard(long job, Span part) {
         if (!isUndoing(job, part)) {
-            return Fences.REFUSAL;
+            return FENCED;
         }
         batch.clear(part);
         effects.addCleared(part);
         return done();
     }
 
-    private Response takeBack(long job, Span part, long after) {
+    private WriteOutcome takeBack(long job, Span part, long after) {
         if (!isUndoing(job, part)) {
-            return Fences.REFUSAL;
+            return FENCED;
         }
         for (Clearing fenced : state.shape.fences().within(part).tentative()) {
             Clearing loaded = new Clearing(fenced.span(), Math.max(fenced.after(), after));
@@ -383,9 +381,9 @@ final class EntryApplier {
         return FenceToken.undoes(job) && state.shape.fences().admitLoad(job, part);
     }
 
-    private Response setFences(@Nullable Fences fences) {
+    private WriteOutcome setFences(@Nullable Fences fences) {
         if (fences == null) {
-            return Fences.REFUSAL;
+            return FENCED;
         }
         state.shape = state.shape.with(fences);
         return done();
@@ -443,7 +441,7 @@ final class EntryApplier {
         state.sessions(timestamp).addAll(right.sessions(timestamp), timestamp);
     }
 
-    private Response done() {
-        return new Response.Done(timestamp, state.shape.span());
+    private WriteOutcome done() {
+        return new WriteOutcome.TookEffect(timestamp, state.shape.span());
     }
 }

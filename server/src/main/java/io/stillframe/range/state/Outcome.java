@@ -2,7 +2,6 @@ package io.stillframe.range.state;
 
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Response;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StepResult;
 import io.stillframe.protocol.Timestamps;
 import java.util.List;
@@ -25,18 +24,20 @@ sealed interface Outcome {
     /** Stored by version 0.6.0 for a write of which a copy told only the number. A retry can do nothing with it. */
     record Untold() implements Outcome {}
 
-    default Response toResponse() {
+    default WriteOutcome forProposer() {
         return switch (this) {
-            case Written(long timestamp, List<StepResult> results) -> new Response.Written(timestamp, true, results);
-            case ConditionFailed(long timestamp) -> new Response.Written(timestamp, false, List.of());
+            case Written(long timestamp, List<StepResult> results) ->
+                new WriteOutcome.Answer(new Response.Written(timestamp, true, results));
+            case ConditionFailed(long timestamp) ->
+                new WriteOutcome.Answer(new Response.Written(timestamp, false, List.of()));
             case PastDeadline(long timestamp, long deadline) ->
-                new Response.Failure(
+                new WriteOutcome.Answer(new Response.Failure(
                         ErrorCode.EXPIRED,
                         "the write was not applied: its deadline was %s, and the cluster's time was %s"
-                                .formatted(Timestamps.format(deadline), Timestamps.format(timestamp)));
-            case ResultsDropped(long timestamp) -> new Response.Done(timestamp, Span.ALL);
-            case Failed(ErrorCode code, String message) -> new Response.Failure(code, message);
-            case Untold() -> new Response.Redirect(null);
+                                .formatted(Timestamps.format(deadline), Timestamps.format(timestamp))));
+            case ResultsDropped(long timestamp) -> new WriteOutcome.ResultsLost(timestamp);
+            case Failed(ErrorCode code, String message) -> new WriteOutcome.Answer(new Response.Failure(code, message));
+            case Untold() -> new WriteOutcome.NotServed();
         };
     }
 }

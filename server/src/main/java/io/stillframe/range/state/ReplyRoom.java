@@ -11,8 +11,8 @@ import io.stillframe.protocol.Version;
  */
 final class ReplyRoom {
     private static final long BYTES_MAX = 48 << 20;
-    private static final Response DROPPED = new Response.Failure(
-            ErrorCode.UNKNOWN, "the write was applied, but too many large values were being returned at once");
+    private static final WriteOutcome DROPPED = new WriteOutcome.Answer(new Response.Failure(
+            ErrorCode.UNKNOWN, "the write was applied, but too many large values were being returned at once"));
 
     /** Beyond this, a node has more writers only if it has more heap. */
     private static final int SHARES_MAX = 3;
@@ -37,9 +37,9 @@ final class ReplyRoom {
     }
 
     /** The outcome if there is still room for it, and otherwise a failure that says that it was lost. */
-    Response admit(Outcome outcome) {
+    WriteOutcome admit(Outcome outcome) {
         boolean isFirst = bytes == 0;
         bytes += Receipt.replyBytes(outcome);
-        return isFirst || bytes <= bytesMax ? outcome.toResponse() : DROPPED;
+        return isFirst || bytes <= bytesMax ? outcome.forProposer() : DROPPED;
     }
 }

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * agree on which replies they keep. See {@code journal/at-most-once-writes.md}.
  */
 final class Sessions {
-    private static final Response FORGOTTEN =
-            new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "the write was issued too long ago");
-    private static final Response OUT_OF_ORDER =
-            new Response.Failure(ErrorCode.OUT_OF_ORDER, "an earlier write to this key has not arrived");
+    private static final WriteOutcome FORGOTTEN = new WriteOutcome.Answer(
+            new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "the write was issued too long ago"));
+    private static final WriteOutcome OUT_OF_ORDER = new WriteOutcome.Answer(
+            new Response.Failure(ErrorCode.OUT_OF_ORDER, "an earlier write to this key has not arrived"));
 
     private static final int LARGE_REPLY_BYTES_MAX = 4 << 20;
 
@@ -35,14 +35,14 @@ final class Sessions {
 
     /** The answer to an attempt that must not be applied now, or null if it should be. */
     @Nullable
-    Response screen(LogCommand.Attempt attempt, long timestamp) {
+    WriteOutcome screen(LogCommand.Attempt attempt, long timestamp) {
         if (isExpired(attempt.issuedAt(), timestamp)) {
             return FORGOTTEN;
         }
         Session session = live(attempt.session(), timestamp);
         if (session != null && session.hasSettledOrApplied(attempt.sequence())) {
             Receipt receipt = session.receipt(attempt.sequence());
-            return receipt == null ? FORGOTTEN : receipt.outcome().toResponse();
+            return receipt == null ? FORGOTTEN : receipt.outcome().forProposer();
         }
         for (long earlier : attempt.follows()) {
             if (earlier >= attempt.settledBelow() && (session == null || !session.hasSettledOrApplied(earlier))) {

@@ -16,7 +16,6 @@ import io.stillframe.protocol.Write;
 import io.stillframe.range.hold.Access;
 import io.stillframe.range.hold.CommitStamps;
 import io.stillframe.range.hold.Decision;
-import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.hold.Hold;
 import io.stillframe.range.hold.Holds;
 import io.stillframe.range.hold.KeyUse;
@@ -29,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** The part of applying an entry that makes, meets or ends {@link Holds}. The range must serve the entry's keys. */
 final class TransactionApplier {
     /** Its first vote was lost, so the coordinator drops the try. */
-    private static final Response PREPARED_TWICE =
-            new Response.Failure(ErrorCode.KEYS_HELD, "the part has been prepared already");
+    private static final WriteOutcome PREPARED_TWICE =
+            new WriteOutcome.Answer(new Response.Failure(ErrorCode.KEYS_HELD, "the part has been prepared already"));
 
     /** Evaluates the entry's write on the stored versions. */
     interface Evaluation {
@@ -56,14 +55,14 @@ final class TransactionApplier {
         this.put = put;
     }
 
-    Response prepare(LogCommand.Prepare prepare, RunningHash effects, ReplyRoom replies) {
+    WriteOutcome prepare(LogCommand.Prepare prepare, RunningHash effects, ReplyRoom replies) {
         Holds holds = state.openHolds();
         Map<Key, KeyUse> uses = KeyUse.allOf(prepare.write());
         if (holds.isAnyHeldBy(prepare.id(), uses.keySet(), !prepare.passesOwnSpans())) {
             return PREPARED_TWICE;
         }
         if (!holds.admit(prepare.id(), uses)) {
-            return HeldKeys.REFUSAL;
+            return new WriteOutcome.Held();
         }
         Map<Key, Version> changes = HashMap.newHashMap(uses.size());
         Trial trial = tryOut.apply(prepare.write());
@@ -74,9 +73,11 @@ final class TransactionApplier {
         if (!(vote instanceof Outcome.ConditionFailed)) {
             uses.forEach((key, use) -> hold(prepare, key, use, changes.get(key), trial, effects));
         }
-        Response reply = replies.admit(vote);
-        return trial.validBefore() != Long.MAX_VALUE && reply instanceof Response.Written yes && yes.applied()
-                ? new Response.LimitedVote(yes, trial.validBefore())
+        WriteOutcome reply = replies.admit(vote);
+        return trial.validBefore() != Long.MAX_VALUE
+                        && reply instanceof WriteOutcome.Answer(Response.Written yes)
+                        && yes.applied()
+                ? new WriteOutcome.Answer(new Response.LimitedVote(yes, trial.validBefore()))
                 : reply;
     }
 

@@ -137,7 +137,7 @@ public final class WriteEvaluator {
 
     private static Response redo(List<Step> steps, long timestamp, Function<Key, Version> before) {
         return apply(new Write(List.of(), steps, true), timestamp, before, _ -> {}) instanceof Outcome.Written written
-                ? written.toResponse()
+                ? written.forProposer().toResponse()
                 : new Response.Failure(
                         ErrorCode.UNKNOWN, "the write was applied, but its results cannot be worked out again");
     }

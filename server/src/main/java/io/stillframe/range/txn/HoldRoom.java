@@ -75,7 +75,7 @@ final class HoldRoom {
     }
 
     /** For a decision, which is how room comes back. Returns a reply that gives the bytes back. */
-    Consumer<Response> takeRegardless(TryId id, long bytes, Consumer<Response> reply) {
+    <T> Consumer<T> takeRegardless(TryId id, long bytes, Consumer<T> reply) {
         budget.take(bytes);
         return releasing(id, new Charge(null, bytes), reply);
     }
@@ -111,7 +111,7 @@ final class HoldRoom {
                 && applied.values().stream().anyMatch(held -> held.heapBytesOf(id) > 0 && held.accessTo(key) != null);
     }
 
-    private Consumer<Response> releasing(TryId id, Charge charge, Consumer<Response> reply) {
+    private <T> Consumer<T> releasing(TryId id, Charge charge, Consumer<T> reply) {
         unanswered.merge(id, List.of(charge), (earlier, _) -> with(earlier, charge));
         return answer -> {
             budget.release(charge.bytes());

@@ -12,7 +12,6 @@ import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.serve.Requests;
 import io.stillframe.range.state.RangeState;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -78,9 +77,9 @@ final class Inquiries {
             if (!replica.view().continues(view)) {
                 redirect(inquiry, reply);
             } else if (decision.isPresent()) {
-                reply.accept(new Response.Written(decision.get().commit(), true, List.of()));
+                reply.accept(new Verdict.Decided(decision.get().commit()).toResponse());
             } else if (live) {
-                reply.accept(new Response.Done(view.appliedAt(), view.served()));
+                reply.accept(new Verdict.Undecided(view.appliedAt(), view.served()).toResponse());
             } else {
                 answerAborted(replica, view, inquiry, reply);
             }
@@ -92,7 +91,7 @@ final class Inquiries {
         long round = requests.confirmations.round();
         requests.confirmations.await(view, round, () -> {
             if (requests.confirmations.uphold(view, round) && replica.view().continues(view)) {
-                reply.accept(new Response.Written(Request.Resolve.ABORTED, false, List.of()));
+                reply.accept(new Verdict.Decided(Request.Resolve.ABORTED).toResponse());
             } else {
                 redirect(inquiry, reply);
             }

@@ -9,8 +9,10 @@ import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.serve.Proposal;
 import io.stillframe.range.serve.Requests;
+import io.stillframe.range.serve.ToCaller;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.WriteCost;
+import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.HashMap;
@@ -97,7 +99,7 @@ final class Participant {
     }
 
     private void propose(TryId id, @Nullable Key part, Proposal proposal, WriteCost cost, Consumer<Response> reply) {
-        room.admit(id, part, cost.heapBytes(), reply, releasing -> requests.propose(proposal, releasing));
+        room.admit(id, part, cost.heapBytes(), reply, releasing -> requests.propose(proposal, new ToCaller(releasing)));
     }
 
     /** The entry is stamped above the commit, and so is every write that finds the keys free afterwards. */
@@ -105,13 +107,13 @@ final class Participant {
         LogCommand.Resolve command = new LogCommand.Resolve(resolve.routingKey(), resolve.id(), resolve.commit());
         requests.propose(new Proposal(command, resolve.commit() + 1), outcome -> {
             if (!resolve.wanted().isEmpty()
-                    && outcome instanceof Response.Done done
+                    && outcome instanceof WriteOutcome.TookEffect done
                     && done.range().contains(resolve.span())) {
                 requests.serve(
                         new Request.Get(resolve.wanted(), resolve.commit()),
-                        read -> reply.accept(read instanceof Response.Values ? read : done));
+                        read -> reply.accept(read instanceof Response.Values ? read : done.toResponse()));
             } else {
-                reply.accept(outcome);
+                reply.accept(outcome.toResponse());
             }
         });
     }

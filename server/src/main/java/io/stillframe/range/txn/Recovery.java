@@ -2,7 +2,6 @@ package io.stillframe.range.txn;
 
 import io.stillframe.environment.Knob;
 import io.stillframe.protocol.Request;
-import io.stillframe.protocol.Response;
 import io.stillframe.protocol.TryId;
 import io.stillframe.range.apply.StoreWriter;
 import io.stillframe.range.hold.Decision;
@@ -23,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees to it that no hold or decision stays for ever, whatever becomes of its coordinator. A leader asks about the holds
@@ -126,7 +125,7 @@ final class Recovery {
             asking.add(question);
             coordinator.loop.execute(() -> coordinator.send(
                     new Request.Inquire(hold.id, hold.anchor),
-                    answer -> log(hold, answer, _ -> asking.remove(question))));
+                    answer -> log(hold, Verdict.in(answer), () -> asking.remove(question))));
             if (asking.size() >= INQUIRIES_MAX) {
                 return;
             }
@@ -134,21 +133,15 @@ final class Recovery {
     }
 
     /** Either entry is stamped above its timestamp, so every later write of the key lies above the hold's floor. */
-    private void log(Hold hold, Response answer, Consumer<Response> then) {
-        switch (answer) {
-            case Response.Written outcome ->
+    private void log(Hold hold, @Nullable Verdict verdict, Runnable then) {
+        switch (verdict) {
+            case Verdict.Decided(long commit) ->
                 coordinator.requests.propose(
-                        new Proposal(
-                                new LogCommand.Resolve(hold.key, hold.id, outcome.timestamp()),
-                                outcome.timestamp() + 1),
-                        then);
-            case Response.Done undecided ->
+                        new Proposal(new LogCommand.Resolve(hold.key, hold.id, commit), commit + 1), _ -> then.run());
+            case Verdict.Undecided(long floor, var _) ->
                 coordinator.requests.propose(
-                        new Proposal(
-                                new LogCommand.Raise(hold.key, hold.id, undecided.timestamp()),
-                                undecided.timestamp() + 1),
-                        then);
-            default -> then.accept(answer);
+                        new Proposal(new LogCommand.Raise(hold.key, hold.id, floor), floor + 1), _ -> then.run());
+            case null -> then.run();
         }
     }
 }

@@ -1,13 +1,13 @@
 package io.stillframe.range.txn;
 
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Scanned;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.TryId;
-import io.stillframe.range.hold.HeldKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -57,14 +57,14 @@ final class SpanCheck {
             return;
         }
         if (!coordinator.isLive(id)) {
-            onVote.accept(HeldKeys.REFUSAL);
+            onVote.accept(FailureKind.KEYS_HELD.failure());
             return;
         }
         Scanned scan = unchecked.getFirst();
         coordinator.send(new Request.HoldSpan(id, transaction.anchor, scan.span(), scan.timestamp()), answer -> {
             if (answer instanceof Response.Done done) {
                 onHeld(scan, done);
-            } else if (answer.equals(HeldKeys.REFUSAL)) {
+            } else if (FailureKind.KEYS_HELD.matches(answer)) {
                 // A span that is always being written is never free, but has changed.
                 long now = Math.max(scan.timestamp(), coordinator.clock.now());
                 seekChange(

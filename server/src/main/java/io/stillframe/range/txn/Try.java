@@ -3,6 +3,7 @@ package io.stillframe.range.txn;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -14,13 +15,13 @@ import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.hold.CommitStamps;
 import io.stillframe.range.hold.Decision;
-import io.stillframe.range.hold.HeldKeys;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Proposal;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.WriteCost;
 import io.stillframe.range.state.WriteEvaluator;
+import io.stillframe.range.state.WriteOutcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -144,7 +145,7 @@ final class Try implements Proposal.Stamper {
         coordinator.send(
                 new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.attempt.after()),
                 vote -> {
-                    if (waitsLeft > 1 && phase == Phase.PREPARING && HeldKeys.REFUSAL.equals(vote)) {
+                    if (waitsLeft > 1 && phase == Phase.PREPARING && FailureKind.KEYS_HELD.matches(vote)) {
                         send(part, patient, waitsLeft - 1);
                     } else {
                         onVote(part, vote);
@@ -159,8 +160,8 @@ final class Try implements Proposal.Stamper {
             return;
         }
         awaited.remove(part);
-        boolean mayHold =
-                !HeldKeys.REFUSAL.equals(vote) && !(vote instanceof Response.Written written && !written.applied());
+        boolean mayHold = !FailureKind.KEYS_HELD.matches(vote)
+                && !(vote instanceof Response.Written written && !written.applied());
         if (phase == Phase.DROPPED) {
             if (mayHold) {
                 abort(part.span());
@@ -179,7 +180,7 @@ final class Try implements Proposal.Stamper {
         switch (vote) {
             case Response.Written written when written.applied() -> onYes(part, written);
             case Response.Failure failure
-            when failure.code() == ErrorCode.ERR || failure.equals(Response.Failure.WRITE_RETURNS_TOO_MUCH) -> {
+            when failure.code() == ErrorCode.ERR || FailureKind.REPLY_TOO_LARGE.matches(failure) -> {
                 refusal = failure;
                 prepare();
             }
@@ -222,7 +223,7 @@ final class Try implements Proposal.Stamper {
             onUnmet(unmet.timestamp());
             return;
         }
-        if (vote.equals(Response.Failure.OUTAGE_IN_DOUBT)) {
+        if (FailureKind.OUTAGE_IN_DOUBT.matches(vote)) {
             transaction.answer(vote);
             return;
         }
@@ -311,28 +312,25 @@ final class Try implements Proposal.Stamper {
         return stamp;
     }
 
-    private void onDecided(Response outcome, List<Span> spans) {
+    private void onDecided(WriteOutcome outcome, List<Span> spans) {
         switch (outcome) {
-            case Response.Written written
+            case WriteOutcome.Answer(Response.Written written)
             when written.applied() && written.timestamp() == stamp -> {
                 if (own != null) {
                     results.take(own, written.results());
                 }
                 onCommitted(spans);
             }
-            case Response.Done done
-            when done.timestamp() == stamp -> {
+            case WriteOutcome.ResultsLost(long appliedAt)
+            when appliedAt == stamp -> {
                 if (own != null) {
                     results.rebuild(own, stamp);
                 }
                 onCommitted(spans);
             }
-            case Response.Failure failure
-            when failure.code() == ErrorCode.UNKNOWN -> {
-                // It may have committed. Its parts will ask whoever has the lease.
-                coordinator.endTry(id);
-                transaction.answer(failure);
-            }
+            case WriteOutcome.Unsettled() -> onUnknown(outcome);
+            case WriteOutcome.Answer(Response.Failure failure)
+            when failure.code() == ErrorCode.UNKNOWN -> onUnknown(outcome);
             default -> {
                 drop();
                 onNotCommitted(outcome);
@@ -340,15 +338,22 @@ final class Try implements Proposal.Stamper {
         }
     }
 
-    private void onNotCommitted(Response outcome) {
+    /** It may have committed. Its parts will ask whoever has the lease. */
+    private void onUnknown(WriteOutcome outcome) {
+        coordinator.endTry(id);
+        transaction.answer(outcome.toResponse());
+    }
+
+    private void onNotCommitted(WriteOutcome outcome) {
         switch (outcome) {
-            case Response.Done earlier -> {
-                results.rebuild(transaction.whole, earlier.timestamp());
-                results.answerOnceKnown(earlier.timestamp());
+            case WriteOutcome.ResultsLost(long earlier) -> {
+                results.rebuild(transaction.whole, earlier);
+                results.answerOnceKnown(earlier);
             }
-            case Response.Failure failure
+            case WriteOutcome.Held() -> transaction.onConflict(stride.afterConflict(0));
+            case WriteOutcome.Answer(Response.Failure failure)
             when failure.code() == ErrorCode.KEYS_HELD -> transaction.onConflict(stride.afterConflict(0));
-            default -> transaction.answer(outcome);
+            default -> transaction.answer(outcome.toResponse());
         }
     }
 

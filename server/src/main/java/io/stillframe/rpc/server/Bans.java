@@ -1,6 +1,9 @@
 package io.stillframe.rpc.server;
 
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Response;
+import io.stillframe.runtime.Futures;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,9 +12,6 @@ import java.util.function.LongSupplier;
 
 /** Keeps removed nodes out, and knows when each peer was last let in. Any thread may use it. */
 public final class Bans {
-
-    /** What a removed node is told, and no other, since these very words make a node ask whether it has been removed. */
-    public static final String REFUSAL = "the calling node has been removed from the cluster";
 
     /** Whether this node deals with a calling node and, if not, which of the two has been removed. */
     public enum Verdict {
@@ -45,8 +45,12 @@ public final class Bans {
     }
 
     /** A handler's failure as its caller may hear it. A refusal that this node has met is not about that caller. */
-    static String passedOn(String message) {
-        return message.equals(REFUSAL) ? "a peer has turned this node away" : message;
+    static Response.Failure passedOn(Throwable failure) {
+        return new Response.Failure(
+                Futures.codeOf(failure),
+                FailureKind.CALLER_REMOVED.matches(Futures.unwrap(failure))
+                        ? "a peer has turned this node away"
+                        : Futures.messageOf(failure));
     }
 
     boolean admitsFrameOf(int node) {

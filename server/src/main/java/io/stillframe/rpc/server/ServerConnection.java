@@ -8,6 +8,7 @@ import io.stillframe.net.Network;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.Codec;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
@@ -301,7 +302,7 @@ final class ServerConnection implements Network.Receiver {
         if (!(failure instanceof StillframeException)) {
             LOG.error("The handler of {} failed", name, failure);
         }
-        respondOrClose(id, new Response.Failure(Futures.codeOf(failure), Bans.passedOn(Futures.messageOf(failure))));
+        respondOrClose(id, Bans.passedOn(failure));
     }
 
     private void respond(long id, Response response) {
@@ -347,7 +348,7 @@ final class ServerConnection implements Network.Receiver {
     private boolean admitCaller(long id) {
         String refusal = switch (server.bans().verdictOn(callerNode)) {
             case ADMITTED -> null;
-            case CALLER_REMOVED -> Bans.REFUSAL;
+            case CALLER_REMOVED -> FailureKind.CALLER_REMOVED.failure().message();
             case SELF_REMOVED -> "node " + server.self.nodeId() + " has been removed, and is stopping";
         };
         if (refusal != null) {

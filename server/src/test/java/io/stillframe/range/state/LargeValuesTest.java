@@ -105,8 +105,8 @@ class LargeValuesTest {
                             LogCommand.of(attempt).encode());
                 })
                 .toList();
-        return ranges.apply(List.of(new ApplyTask(state, entries, null)))
-                .getFirst()
-                .outcomes();
+        return ranges.apply(List.of(new ApplyTask(state, entries, null))).getFirst().outcomes().stream()
+                .map(WriteOutcome::toResponse)
+                .toList();
     }
 }

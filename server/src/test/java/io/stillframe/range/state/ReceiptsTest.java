@@ -235,7 +235,7 @@ class ReceiptsTest {
         RangeState state = states.floorEntry(key).getValue();
         Entry entry = next(state, Entry.Kind.DATA, PositionalWriter.encode(LogCommand.of(attempt), form));
         ApplyTask task = new ApplyTask(state, List.of(entry), null, null, Map.of(key, store.latest(key)));
-        return ranges.apply(List.of(task)).getFirst().outcomes().getFirst();
+        return ranges.apply(List.of(task)).getFirst().outcomes().getFirst().toResponse();
     }
 
     private void split(Key key) {

@@ -210,6 +210,7 @@ class WriteCostTest {
         Applied result = ranges.apply(List.of(new ApplyTask(state, List.of(entry), null, null, fetched)))
                 .getFirst();
         assertThat(result.outcomes())
+                .map(WriteOutcome::toResponse)
                 .singleElement()
                 .isNotInstanceOfAny(Response.Failure.class, Response.Redirect.class);
     }

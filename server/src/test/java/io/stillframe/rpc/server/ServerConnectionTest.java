@@ -340,13 +340,17 @@ class ServerConnectionTest implements AutoCloseable {
 
     @Example
     void onlyARemovedCallerHearsTheWordsThatStopAnEarlierRelease() {
-        server.onCall(Internal.FindLeader.class, Role.NODE, _ -> Futures.failed(ErrorCode.UNAVAILABLE, Bans.REFUSAL));
+        server.onCall(
+                Internal.FindLeader.class,
+                Role.NODE,
+                _ -> Futures.failed(ErrorCode.UNAVAILABLE, "the calling node has been removed from the cluster"));
         Wire peer = new Wire(Role.NODE).greet(Hello.of(new Identity("blue", 2, 0), 0));
 
         for (Bans.Verdict verdict : Bans.Verdict.values()) {
             server.bans().follow(_ -> verdict);
             peer.deliver(Frames.call(1, new Internal.FindLeader()));
-            assertThat(new String(peer.answers.removeLast(), ISO_8859_1).contains(Bans.REFUSAL))
+            assertThat(new String(peer.answers.removeLast(), ISO_8859_1)
+                            .contains("the calling node has been removed from the cluster"))
                     .as(verdict.name())
                     .isEqualTo(verdict == Bans.Verdict.CALLER_REMOVED);
         }
