@@ -49,6 +49,7 @@ import picocli.CommandLine.Parameters;
             ListBackupsCommand.class,
             BackupCommands.Verify.class,
             BackupCommands.Dump.class,
+            CopyCommand.class,
             DeleteBackupsCommand.class,
             PinCommands.Pin.class,
             PinCommands.Unpin.class,

@@ -141,13 +141,13 @@ record ScheduleOption(
                 "Beyond --keep, keep the newest full of each of the last N " + periods + " that have one, in UTC.");
     }
 
-    private static long keepNanos(String age) {
+    static long keepNanos(String age) {
         return age.equalsIgnoreCase("all") || age.equals("0")
                 ? 0
                 : Units.parseDuration(age).toNanos();
     }
 
-    private static int count(String text) {
+    static int count(String text) {
         if (!text.matches("\\d{1,9}")) {
             throw new TypeConversionException("expected a whole number, but got '" + text + "'");
         }

@@ -434,6 +434,18 @@ public final class Archive implements AutoCloseable {
         return manifests.summaryOf(backup);
     }
 
+    Destination destination() {
+        return destination;
+    }
+
+    Inventory inventory() {
+        return inventory;
+    }
+
+    Eraser eraser() {
+        return eraser;
+    }
+
     DataFiles files() {
         return files;
     }

@@ -100,6 +100,16 @@ record DamageNotes(Destination destination, Inventory inventory) {
         }
     }
 
+    /** Whether the note of this name holds for every copy of the collection. */
+    static boolean isOfHistory(String name) {
+        return Stream.of(OF_LOST_WRITES, OF_MERGED_LOST_WRITES, OF_GIVEN_UP).anyMatch(name::endsWith);
+    }
+
+    /** For a backup that has been mended and read back whole. */
+    void forgetDamageOf(String id) {
+        Stream.of(OF_MANIFEST, OF_DATA).forEach(kind -> update(kind, Set.of(), id::equals));
+    }
+
     static String describe(String id) {
         return "`backup verify` has found the data of backup " + id + " damaged. Replace it from a copy and"
                 + " verify it again, or remove it with `backup delete`";

@@ -68,7 +68,7 @@ public final class Deletions {
     }
 
     private Pruner pruner() {
-        return new Pruner(holds, eraser, archive.merges().proofs());
+        return new Pruner(holds, eraser, archive.merges().proofs(), Ownership::mayDelete);
     }
 
     /** Deletes backups, unless another needs one of them or a reader holds one. It finishes an attempt that was interrupted. */
@@ -122,7 +122,7 @@ public final class Deletions {
         boolean mayDelete = Ownership.mayDelete(inventory.head(), clusterId);
         List<String> folded = !mayDelete
                 ? List.of()
-                : new FoldedRounds(destination, keys, holds, eraser)
+                : new FoldedRounds(destination, keys, holds, eraser, Ownership::mayDelete)
                         .delete(clusterId, Math.max(0, foldedBy - Coverage.RECENT_NANOS), endedBy, evidence);
         if (mayDelete && evidence.wanted().isEmpty()) {
             foldedBy = endedBy;

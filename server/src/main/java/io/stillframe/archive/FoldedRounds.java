@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,7 +23,8 @@ import java.util.stream.Stream;
  * Deletes the rounds that wider incrementals have replaced, once those have been read back. A reader needs no hold against this: every chain to a time
  * gives the same state, so one that has lost a round is simply opened again. Only a reader with an earlier key does. See journal/continuous-backup.md.
  */
-record FoldedRounds(Destination destination, Keyring keys, Holds holds, Eraser eraser) {
+record FoldedRounds(
+        Destination destination, Keyring keys, Holds holds, Eraser eraser, BiPredicate<Snapshot, String> mayDelete) {
 
     /**
      * Uses only the incrementals that end by the time, which gives readers a while to finish. Returns what went. Object Lock
@@ -51,7 +53,7 @@ record FoldedRounds(Destination destination, Keyring keys, Holds holds, Eraser e
             String clusterId,
             long endedBy,
             Evidence evidence) {
-        if (!Ownership.mayDelete(view.snapshot(), clusterId)) {
+        if (!mayDelete.test(view.snapshot(), clusterId)) {
             return Deletion.NONE;
         }
         Set<String> listed =

@@ -11,6 +11,7 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CheckedJson;
@@ -262,9 +263,35 @@ final class Manifests {
         return Downloads.checked(Layout.manifestOf(id), () -> download(id));
     }
 
+    /** The manifest's file as it is, since a signature and any later release's fields must travel with it. */
+    byte[] contentOf(Manifest backup) {
+        String name = Layout.manifestOf(backup.id());
+        return Downloads.checked(name, () -> {
+            byte[] content = destination.readExpected(name, 0, CheckedJson.BYTES_MAX);
+            if (content == null || !backup.equals(decode(backup.id(), content))) {
+                throw faultOf(backup.id(), null);
+            }
+            return content;
+        });
+    }
+
+    /** Stores what {@link #contentOf} gave in another collection, also in place of a damaged file, and reads it back. */
+    void store(Manifest backup, byte[] content) {
+        String name = Layout.manifestOf(backup.id());
+        remembered.remove(backup.id());
+        destination.putIfAbsent(name, content, Layout.folderOf(backup.id()));
+        if (!Arrays.equals(content, destination.readExpected(name, 0, CheckedJson.BYTES_MAX))) {
+            destination.putInExistingFolder(name, List.of(content), UploadLimits.patient(content.length));
+            contentOf(backup);
+        }
+    }
+
     private @Nullable Manifest download(String id) {
+        return decode(id, destination.readExpected(Layout.manifestOf(id), 0, CheckedJson.BYTES_MAX));
+    }
+
+    private @Nullable Manifest decode(String id, byte @Nullable [] content) {
         String name = Layout.manifestOf(id);
-        byte[] content = destination.readExpected(name, 0, CheckedJson.BYTES_MAX);
         if (content == null || Arrays.equals(content, SHUT_OUT)) {
             return null;
         }

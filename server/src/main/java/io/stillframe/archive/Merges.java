@@ -356,7 +356,7 @@ public final class Merges {
         if (identity == null) {
             return clusterId;
         }
-        String owner = Objects.requireNonNullElse(clusterId, identity.owner());
+        String owner = Objects.requireNonNullElse(clusterId, identity.cluster());
         archive.ownership().requireMayWrite(owner);
         return owner;
     }

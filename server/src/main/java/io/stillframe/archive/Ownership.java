@@ -77,7 +77,7 @@ public final class Ownership {
     /** The cluster that owns it, if that is another. */
     public Optional<String> successorOf(String clusterId) {
         return Optional.ofNullable(inventory.log().identity())
-                .map(Identity::owner)
+                .map(Identity::cluster)
                 .filter(owner -> !owner.equals(clusterId));
     }
 
@@ -291,6 +291,10 @@ public final class Ownership {
     }
 
     private static void requireOwner(Identity identity, String clusterId) {
+        if (identity.isCopy()) {
+            throw ArchiveException.refused("the collection is a copy, which only `backup copy` adds to. Use its source"
+                    + " or, to end the copying and back up here, add --take-over");
+        }
         if (!identity.owner().equals(clusterId)) {
             throw ArchiveException.refused("the collection belongs to another cluster, " + identity.owner()
                     + ". Back up to another place or, if this cluster replaces that one, add --take-over");
@@ -298,14 +302,18 @@ public final class Ownership {
     }
 
     private void requireKey(Identity identity) {
+        if (!Objects.equals(identity.keyId(), keys.givenId())) {
+            throw wrongKey(identity, keys);
+        }
+    }
+
+    static ArchiveException wrongKey(Identity identity, Keyring keys) {
         String given = keys.givenId();
-        if (Objects.equals(identity.keyId(), given)) {
-            return;
-        }
         if (identity.keyId() == null) {
-            throw ArchiveException.refused("the collection is not encrypted, so leave out the key file. " + TO_ENCRYPT);
+            return ArchiveException.refused(
+                    "the collection is not encrypted, so leave out the key file. " + TO_ENCRYPT);
         }
-        throw ArchiveException.refused("the collection is encrypted with key " + identity.keyId()
+        return ArchiveException.refused("the collection is encrypted with key " + identity.keyId()
                 + (given == null ? "" : ", not with the given key " + given) + ". Give its key file with --key-file");
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Deletes the backups that have aged out. They are the only way back if the full that replaces them is damaged, so they
  * go only once all of that has been read back. A merged full must also have been proved. See journal/safe-deletion.md.
  */
-record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
+record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, BiPredicate<Snapshot, String> mayDelete) {
     List<String> prune(Retention retention, Evidence evidence, Consumer<List<String>> announce) {
         Map<String, Boolean> locked = new HashMap<>();
         Map<String, Boolean> trusted = new HashMap<>();
@@ -48,7 +49,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
             Predicate<BackupSummary> isTrusted) {
         // One that cannot be read stays. From the base's time on, it needs nothing that the base replaces.
         Contents contents = view.contents();
-        if (!Ownership.mayDelete(view.snapshot(), retention.clusterId())
+        if (!mayDelete.test(view.snapshot(), retention.clusterId())
                 || !Collections.disjoint(contents.damaged().keySet(), retention.inUse())) {
             return Deletion.NONE;
         }
@@ -62,7 +63,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
         KeptBackups kept = keptIn(view, retention, isUsable);
         Function<BackupSummary, Deletion> freedBy = full -> unlocked(
                 full,
-                replacedBy(full, ofCluster, contents, retention).stream()
+                replacedBy(full, ofCluster, contents.mayHeal(), retention).stream()
                         .filter(id -> !kept.has(id))
                         .toList(),
                 ofCluster,
@@ -88,7 +89,8 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
         Predicate<BackupSummary> isUsable = usable(full -> proofs.isTrusted(full.id()));
         KeptBackups kept = keptIn(view, retention, isUsable);
         Function<BackupSummary, List<BackupSummary>> leftBefore = base -> {
-            Set<String> replaced = new HashSet<>(replacedBy(base, ofCluster, view.contents(), retention));
+            Set<String> replaced =
+                    new HashSet<>(replacedBy(base, ofCluster, view.contents().mayHeal(), retention));
             replaced.addAll(retention.inUse());
             return ofCluster.stream()
                     .filter(backup -> backup.asOf() < Math.min(base.asOf(), before))
@@ -147,7 +149,7 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
                 .findFirst();
     }
 
-    private static Predicate<BackupSummary> usable(Predicate<BackupSummary> isTrusted) {
+    static Predicate<BackupSummary> usable(Predicate<BackupSummary> isTrusted) {
         return full -> isWhole(full) && !full.mayLackKeys() && isTrusted.test(full);
     }
 
@@ -249,9 +251,9 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs) {
      * encrypted base, so that replaces the plain backups only once it is past them all.
      */
     static List<String> replacedBy(
-            BackupSummary base, List<BackupSummary> ofCluster, Contents contents, Retention retention) {
+            BackupSummary base, List<BackupSummary> ofCluster, boolean someUnreadable, Retention retention) {
         boolean outlivesPlain = base.encrypted()
-                && !contents.mayHeal()
+                && !someUnreadable
                 && ofCluster.stream().allMatch(backup -> backup.encrypted() || backup.asOf() <= base.asOf());
         return ofCluster.reversed().stream()
                 .filter(backup -> backup.encrypted() == base.encrypted() || outlivesPlain)

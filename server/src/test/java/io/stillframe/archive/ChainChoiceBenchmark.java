@@ -56,15 +56,14 @@ public final class ChainChoiceBenchmark {
     }
 
     private static List<String> expired(List<BackupSummary> backups) {
-        Contents contents = new Contents(backups, new TreeMap<>(), Set.of());
         Retention retention = new Retention(CLUSTER, Long.MAX_VALUE, Set.of(), 0);
         BackupSummary base = Pruner.baseAmong(
                 backups.reversed(),
-                full -> !Pruner.replacedBy(full, backups, contents, retention).isEmpty(),
+                full -> !Pruner.replacedBy(full, backups, false, retention).isEmpty(),
                 new Evidence(ids(backups.stream().filter(BackupSummary::startsChain).toList().reversed().stream()
                         .limit(1)
                         .toList())));
-        return base == null ? List.of() : Pruner.replacedBy(base, backups, contents, retention);
+        return base == null ? List.of() : Pruner.replacedBy(base, backups, false, retention);
     }
 
     private static List<String> ids(List<BackupSummary> backups) {

@@ -40,7 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MergeTest {
     private static final long DAY = Duration.ofDays(1).toNanos();
     private static final EncryptionKey NEXT_KEY = EncryptionKey.parse("ab".repeat(32), "the next key");
-    private static final RangeStarts RANGES = new RangeStarts(List.of(new RangeStarts.Start(Key.of("key2"), true)));
+    static final RangeStarts RANGES = new RangeStarts(List.of(new RangeStarts.Start(Key.of("key2"), true)));
 
     private final MemoryDestination destination = new MemoryDestination();
     private final Archive archive = new Archive(destination.withoutFaults(), History.KEY);

@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  * Runs tasks in order on another executor, but only so many at once. Unlike a pool it keeps no thread, so it needs no
  * closing, and over an executor that runs tasks on the spot it does the same. Tasks must not throw.
  */
-final class BoundedExecutor implements Executor {
+public final class BoundedExecutor implements Executor {
     private final Executor threads;
     private final int runningMax;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private int running;
 
-    BoundedExecutor(Executor threads, int runningMax) {
+    public BoundedExecutor(Executor threads, int runningMax) {
         this.threads = threads;
         this.runningMax = runningMax;
     }

@@ -6,6 +6,7 @@ import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.destination.UploadLimits;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -34,6 +35,19 @@ public final class Identities implements Keyring.EarlierKeys {
     public Generation newest() {
         List<Long> numbers = numbers();
         return numbers.isEmpty() ? new Generation(0, null) : new Generation(numbers.getLast(), read(numbers.getLast()));
+    }
+
+    /** Oldest first, without those that are damaged. */
+    public List<Identity> all() {
+        List<Identity> all = new ArrayList<>();
+        for (long number : numbers()) {
+            try {
+                all.add(read(number));
+            } catch (DamagedRecord damage) {
+                // The log has the one that counts.
+            }
+        }
+        return all;
     }
 
     public long newestNumber() {

@@ -1,5 +1,6 @@
 package io.stillframe.archive.format;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Key;
 import java.util.Collection;
@@ -25,10 +26,27 @@ public record Identity(
     /** The collection has a log, or is about to get one. An earlier release would write past it, and so must refuse. */
     static final int FORMAT_WITH_LOG = 2;
 
+    private static final String COPY_OF = "copy-of-";
+
     record EarlierKey(String keyId, Key sealed) {}
 
     public Identity withLog() {
         return new Identity(FORMAT_WITH_LOG, id, owner, keyId, keyFile, earlierKeys);
+    }
+
+    /** What a copy of the collection has. Its owner is no cluster, so any that is to write there must take it over. */
+    public Identity asCopy() {
+        return withLog().withOwner(COPY_OF + cluster());
+    }
+
+    @JsonIgnore
+    public boolean isCopy() {
+        return owner.startsWith(COPY_OF);
+    }
+
+    /** The cluster whose new backups arrive here, be it through a copier. */
+    public String cluster() {
+        return isCopy() ? owner.substring(COPY_OF.length()) : owner;
     }
 
     public Identity withOwner(String clusterId) {

@@ -1,0 +1,44 @@
+# A second copy of a collection
+
+**The problem.** The only way to have backups in two regions was a second schedule, which exports everything twice, or the bucket's own replication.
+That copies objects in no order, and large ones late. With data files 8 s late, a standby on such a replica once lost 49 s of writes. It also
+mirrors deletions. The options below were reasoned, and only the chosen ones were built.
+
+## Whose is a copy?
+
+A copy has its source's id, since a cluster uses that to notice a restore from a place that lacks its newest backups.
+
+| Option | Why not |
+|---|---|
+| The source's identity, unchanged | The cluster could write to its copy unasked, as after a wrong mount, and a copier's `--keep` would then prune a live collection. With the arguments swapped it would prune the original |
+| A marker file | A take-over would have to delete it, outside the log's order |
+| A new field in the identity | Version 0.7.1 ignores it, and drops it with its next entry |
+| **The owner `copy-of-CLUSTER`** | Chosen. Every release then refuses to write or prune there without `--take-over`. That is an entry of the log, and a copier's next entry loses to it |
+
+The price is that a folder made with `cp -r` cannot be carried on: nothing tells it from the original.
+
+Every generation of the identity is copied, since an old key finds the keys before it in its own. The first ones are stored before the log is begun, because only
+a key that the identity knows may begin one.
+
+## Checking
+
+| Option | Why not |
+|---|---|
+| Compare sizes, or the store's own checksums | It copies damage faithfully |
+| Check the bytes in memory, and then upload | A file holds pieces from anywhere in the catalog, so all of a catalog must be in memory. After a kill, nothing says that a stored file was checked |
+| **Upload, and read each piece back from the copy** | Chosen. It needs no state, so a killed copy goes on by listing a folder. It costs one download from the copy for each byte |
+
+A file is created only if absent, so two copiers cannot replace what the other has checked. One that fails is replaced only when all its pieces pass in the source, and two
+downloads agree. The same path mends what `backup verify` has found damaged in the copy.
+
+## Order
+
+Oldest first is the obvious chain order, but a first copy would then spend days on what the source is about to prune. So of the backups that already have a chain in the copy, it takes
+what extends the newest moment, then what it has begun, then the newest. Work goes in bounded steps, so a full of terabytes delays a round by one step.
+
+A copy with a shorter retention than its source would fetch again what it has just pruned. `CopyPlan` therefore applies the pruner's rule to both collections together, and leaves that out.
+A mark of how far the copy has got would be simpler, but would never fill a gap once damage is mended, nor fetch an old backup that is pinned later.
+
+The copier takes no hold in the source. It needs no right to write there, and a dead copy cannot stop pruning.
+
+Removing a pin does not travel. It is a deletion by other means, and a pin that was put on the copy alone could not be told from it.

@@ -1,0 +1,135 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.format.Parallel;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that is ever deleted in a copy: folded rounds, what its own retention lets go, and the files of transfers that can
+ * never end. The rules are those of any collection, so what stays is read back first, a part at a time.
+ */
+final class CopyUpkeep {
+    /** So long a reader has to finish with a round. */
+    private static final Duration FOLD_DELAY = Duration.ofSeconds(30);
+
+    private static final int PARTS_AT_ONCE = 4;
+
+    private record Reading(String id, ReadBack backup, Queue<Span> spans, List<ReadBack.Part> parts) {}
+
+    private final Archive copy;
+    private final Executor executor;
+    private final Set<String> readBack = new HashSet<>();
+    private @Nullable Reading reading;
+    private long foldedBy;
+
+    CopyUpkeep(Archive copy, Executor executor) {
+        this.copy = copy;
+        this.executor = executor;
+    }
+
+    /** A transfer has just read this one back. */
+    void onReadBack(String id) {
+        readBack.add(id);
+    }
+
+    /** Goes on for about this many bytes. False once nothing is left to delete. */
+    boolean advance(Retention retention, long bytes, Consumer<List<String>> announce) {
+        Reading present = reading;
+        if (present != null) {
+            reading = null;
+            ReadBack.require(present.id(), () -> read(present, bytes));
+            return true;
+        }
+        Evidence evidence = new Evidence(readBack);
+        copy.deletions().finishDeleting();
+        fold(retention, evidence);
+        if (retention.keepFrom() > Long.MIN_VALUE) {
+            new Pruner(holds(), copy.eraser(), copy.merges().proofs(), CopyUpkeep::mayDelete)
+                    .prune(retention, evidence, announce);
+        }
+        if (evidence.wanted().isEmpty()) {
+            readBack.clear();
+            return false;
+        }
+        String id = evidence.wanted().getFirst();
+        ReadBack backup = copy.deletions().readBack(id);
+        reading = new Reading(id, backup, new ArrayDeque<>(backup.spans(Key.EMPTY, 1)), new ArrayList<>());
+        return true;
+    }
+
+    /** Deletes the files of the backups that the source let go before they were complete here. */
+    void sweep(Archive source) {
+        List<String> unfinished = copy.eraser().unfinished();
+        if (unfinished.isEmpty()) {
+            return;
+        }
+        // Both after the listing, which then has no job of a new owner, and no backup that is too new for the source's
+        // log.
+        CopyIdentity.requireCopy(copy.inventory().log().identity());
+        Set<String> offered = source.inventory().snapshot(Scope.ALL).ids();
+        unlessForbidden(() -> unfinished.stream()
+                .filter(id -> !offered.contains(id) && !copy.eraser().hasManifestThatCounts(id))
+                .forEach(copy.eraser()::discard));
+    }
+
+    private void fold(Retention retention, Evidence evidence) {
+        long endedBy = retention.ago().applyAsLong(FOLD_DELAY);
+        unlessForbidden(() -> {
+            Inventory inventory = copy.inventory();
+            long newest = inventory.snapshot(new Scope(_ -> true)).backups().stream()
+                    .mapToLong(backup -> backup.asOf())
+                    .max()
+                    .orElse(0);
+            new FoldedRounds(copy.destination(), inventory.keys(), holds(), copy.eraser(), CopyUpkeep::mayDelete)
+                    .delete(retention.clusterId(), Math.max(0, foldedBy - Coverage.RECENT_NANOS), endedBy, evidence);
+            foldedBy = evidence.wanted().isEmpty() ? Math.min(endedBy, newest) : foldedBy;
+        });
+    }
+
+    private void read(Reading present, long bytes) {
+        List<ReadBack.Part> parts = present.parts();
+        while (parts.size() < PARTS_AT_ONCE && !present.spans().isEmpty()) {
+            parts.add(present.backup().part(present.spans().remove()));
+        }
+        Parallel<Long> checks = new Parallel<>(executor, _ -> {});
+        parts.forEach(part -> checks.submit(() -> part.check(Math.max(1, bytes / PARTS_AT_ONCE))));
+        checks.awaitAll();
+        parts.removeIf(ReadBack.Part::isDone);
+        if (parts.isEmpty() && present.spans().isEmpty()) {
+            readBack.add(present.id());
+        } else {
+            reading = present;
+        }
+    }
+
+    private Holds holds() {
+        return new Holds(copy.destination());
+    }
+
+    /** A copy is safest with a key that may not delete. Only a retention is then in trouble. */
+    private static void unlessForbidden(Runnable deletion) {
+        try {
+            deletion.run();
+        } catch (SetupException forbidden) {
+            // The files stay, and do no harm.
+        }
+    }
+
+    private static boolean mayDelete(Snapshot now, String clusterId) {
+        Identity identity = now.entry().identity();
+        return identity != null && identity.isCopy() && identity.cluster().equals(clusterId);
+    }
+}
