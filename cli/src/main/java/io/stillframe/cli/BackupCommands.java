@@ -48,6 +48,8 @@ import picocli.CommandLine.Parameters;
             WorkerCommand.class,
             ListBackupsCommand.class,
             BackupCommands.Verify.class,
+            DrillCommand.class,
+            DrillNodesCommand.class,
             BackupCommands.Dump.class,
             CopyCommand.class,
             DeleteBackupsCommand.class,

@@ -2,11 +2,14 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.Archive.State;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.FileFault;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.KeyRefused;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
+import io.stillframe.archive.format.RecordedFingerprints;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,6 +53,41 @@ public final class States {
     /** The same for one to whom a failure halfway is dear. It first looks whether the newest files are there. */
     public State toRestore(@Nullable Long asOf, @Nullable String clusterId, Span span, boolean acceptsIncomplete) {
         return state(chooseWithFiles(asOf, clusterId, span), span, acceptsIncomplete);
+    }
+
+    /**
+     * The same for a drill. It looks for every file of the shortest chain, also outside a sample, and refuses where a
+     * restore would go round a missing one.
+     */
+    public Chain toDrill(@Nullable Long asOf, String clusterId) {
+        Chain shortest = archive.chain(asOf, clusterId);
+        for (Manifest backup : shortest.backups()) {
+            String fault = faultOf(backup);
+            if (fault != null) {
+                // Rounds may have been folded since they were chosen.
+                if (archive.chain(shortest.asOf(), clusterId).ids().contains(backup.id())) {
+                    throw ArchiveException.refused(fault);
+                }
+                break;
+            }
+        }
+        return toRestore(shortest.asOf(), clusterId, Span.ALL, false).chain();
+    }
+
+    /** The cluster's own fingerprint at the chain's time, if it was recorded with a backup. */
+    public @Nullable Fingerprint recordedFor(Chain chain) {
+        Manifest last = chain.backups().getLast();
+        return last.asOf() == chain.asOf()
+                ? new RecordedFingerprints(inventory.destination(), inventory.keys()).find(last)
+                : null;
+    }
+
+    private @Nullable String faultOf(Manifest backup) {
+        try {
+            return new FileCheck(inventory.destination(), backup.id()).firstFault(files, backup, Span.ALL);
+        } catch (FileFault fault) {
+            return fault.getMessage();
+        }
     }
 
     /** Where a standby starts: at the newest state that works. It waits for the later ones as it follows. */

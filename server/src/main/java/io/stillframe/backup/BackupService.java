@@ -215,6 +215,8 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(RecoveryCalls.ListSavedUnsettled.class, Role.ADMIN);
         cluster.forwardToLeader(RecoveryCalls.DeclareSuccessor.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.StartFingerprint.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.FingerprintSpan.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.RestoreSpan.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ShowJob.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ShowCoverage.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ListJobs.class, Role.ADMIN);

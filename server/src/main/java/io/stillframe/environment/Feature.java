@@ -17,6 +17,8 @@ public enum Feature {
 
     TRANSACTION_NOTES(Release.V0_8_0, "refusing a Redis transaction that a broken connection has cut"),
 
+    DRILLS(Release.V0_8_0, "a drill of a sample, or on a schedule"),
+
     KEY_COMMANDS(Release.V0_8_0, "taking a job's key from --key-command"),
 
     SCHEDULE_POLICY(Release.V0_8_0, "keeping daily, weekly, monthly or yearly fulls");

@@ -66,12 +66,17 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node listens. Throws {@link StillframeException} if the options or the directory will not do. */
     public static NodeProcess start(NodeOptions options) {
+        return start(options, MEMO_FOLDER);
+    }
+
+    /** The same with another place for the note that outlives a restart. A node that never restarts need leave none behind. */
+    public static NodeProcess start(NodeOptions options, Path memoFolder) {
         Endpoints endpoints = Endpoints.of(options);
         // The node's threads inherit this. Those of the collector and the compiler are running already.
         TimeSlice.shortenForThisThread();
         try {
             NodeProcess process = new NodeProcess(
-                    options, endpoints, DataDirectory.open(options.dir(), MEMO_FOLDER, memoryBytes(options)));
+                    options, endpoints, DataDirectory.open(options.dir(), memoFolder, memoryBytes(options)));
             Thread.ofPlatform().name("rehearsal").daemon().start(() -> {
                 Archive.rehearse(options.dir());
                 BackupService.rehearse();

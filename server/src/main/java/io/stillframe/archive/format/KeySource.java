@@ -40,6 +40,11 @@ public final class KeySource {
         return PLACE_OF_COMMAND.matcher(place).matches();
     }
 
+    /** For a child of this process. */
+    public @Nullable KeyCommand command() {
+        return command;
+    }
+
     public EncryptionKey read(String place) {
         Matcher ofCommand = PLACE_OF_COMMAND.matcher(place);
         if (!ofCommand.matches()) {

@@ -158,6 +158,17 @@ public final class JobCalls {
     /** Hashes the cluster's keys and values. The completed job carries the result. */
     public record StartFingerprint(long requestId, long asOf) implements Start {}
 
+    /** The same for the keys in a span, as a drill's sample needs. */
+    public record FingerprintSpan(long requestId, long asOf, Span span) implements Start {}
+
+    /** Restores the keys in a span, whatever the prefix says. A drill sends it to its own nodes. */
+    public record RestoreSpan(StartRestore restore, Span span) implements Start {
+        @Override
+        public long requestId() {
+            return restore.requestId();
+        }
+    }
+
     public record ShowJob(long job) implements Call<JobInfo> {}
 
     public record PauseJob(long job) implements Steer {}

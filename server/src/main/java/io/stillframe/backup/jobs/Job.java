@@ -40,6 +40,11 @@ public record Job(
         return JobRow.of(this);
     }
 
+    /** A part of the name of each of the cluster's jobs, and so of their backups and holds. */
+    public static String tagOf(String clusterId) {
+        return JobStore.tagOf(clusterId);
+    }
+
     public JobKind kind() {
         return order.kind();
     }

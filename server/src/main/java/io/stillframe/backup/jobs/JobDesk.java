@@ -12,6 +12,7 @@ import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Renaming;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -59,7 +60,15 @@ final class JobDesk {
         leader.handle(ImportCalls.StartImport.class, call -> start(ImportProcedure.orderFor(call, term, store)));
         leader.handle(JobCalls.PromoteJob.class, call -> promote(find(call.job()), call.atOnce()));
         leader.handle(JobCalls.RestoreCluster.class, this::restoreCluster);
-        leader.handle(JobCalls.StartFingerprint.class, call -> start(orderFor(call)));
+        leader.handle(
+                JobCalls.StartFingerprint.class,
+                call -> start(Order.fingerprinting(call.requestId(), call.asOf(), Span.ALL)));
+        leader.handle(
+                JobCalls.FingerprintSpan.class,
+                call -> start(Order.fingerprinting(call.requestId(), call.asOf(), drilled(call.span()))));
+        leader.handle(
+                JobCalls.RestoreSpan.class,
+                call -> start(orderFor(call.restore(), RestoreMode.FILL).within(drilled(call.span()))));
         leader.handle(JobCalls.ShowJob.class, call -> show(call.job()));
         leader.handle(JobCalls.PauseJob.class, call -> setPaused(find(call.job()), true));
         leader.handle(JobCalls.ResumeJob.class, call -> setPaused(find(call.job()), false));
@@ -129,8 +138,14 @@ final class JobDesk {
                 null);
     }
 
-    private static Order orderFor(JobCalls.StartFingerprint call) {
-        return new Order(call.requestId(), JobKind.FINGERPRINT, null, call.asOf(), false, Span.ALL, Order.BY_OPERATOR);
+    private Span drilled(Span span) {
+        if (!term.cluster().has(Feature.DRILLS)) {
+            throw Feature.DRILLS.refusal();
+        }
+        if (!span.endsAfter(span.start())) {
+            throw new StillframeException(ErrorCode.ERR, "no key can lie in " + span);
+        }
+        return span;
     }
 
     private CompletableFuture<JobInfo> restoreCluster(JobCalls.RestoreCluster call) {

@@ -69,6 +69,15 @@ public record Order(
                 file);
     }
 
+    public static Order fingerprinting(long requestId, long asOf, Span span) {
+        return new Order(requestId, JobKind.FINGERPRINT, null, asOf, false, span, BY_OPERATOR);
+    }
+
+    Order within(Span part) {
+        return new Order(
+                requestId, kind, location, asOf, withHistory, part, schedule, mode, acceptsIncomplete, renaming, file);
+    }
+
     public static Order scheduled(long schedule, JobKind kind, Location location) {
         return new Order(0, kind, location, JobCalls.NEWEST, false, Span.ALL, schedule);
     }

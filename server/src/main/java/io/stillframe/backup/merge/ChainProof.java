@@ -7,6 +7,7 @@ import io.stillframe.archive.Sample;
 import io.stillframe.archive.SampleCheck;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.audit.SpanSet;
+import io.stillframe.backup.drill.Culprit;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.merge.ProofLedger.Doubt;
@@ -230,7 +231,7 @@ public final class ChainProof {
         String found = "found that its backups differ from the cluster as of " + Timestamps.format(sample.asOf());
         String vague = found + ", in the keys " + sample.span();
         doubt(vague, sample.asOf());
-        Culprit culprit = new Culprit(term, crew.location());
+        Culprit culprit = new Culprit(new LeaderSides(term, crew.location()));
         Futures.retry(
                         term.cluster().loop(),
                         Duration.ofMinutes(1),

@@ -1,9 +1,7 @@
-package io.stillframe.backup.merge;
+package io.stillframe.backup.drill;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.backup.jobs.Term;
-import io.stillframe.backup.work.Location;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -15,28 +13,22 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds the first key of a span in which a collection differs from the cluster, by reading both a page at a time. */
-record Culprit(Term term, Location location) {
+public record Culprit(Sides sides) {
     private static final int PAGE_ROWS = 4096;
 
     /** Says what is wrong with that key at the time. Fails if the cluster no longer has that history. */
-    CompletableFuture<Optional<String>> find(Span span, long asOf) {
-        String clusterId = term.cluster().clusterId();
-        return term.sender()
-                .apply(new Request.Scan(span, asOf, PAGE_ROWS, 0, false))
-                .thenCompose(response -> {
-                    Response.Rows page = (Response.Rows) response;
-                    Key resume = page.resume();
-                    Span read = resume == null ? span : span.withEnd(resume);
-                    return term.archives()
-                            .call(
-                                    location,
-                                    archive -> firstDifference(
-                                            page.versions().iterator(),
-                                            archive.liveKeys(archive.chain(asOf, clusterId), read)))
-                            .thenCompose(found -> found.isPresent() || resume == null || !span.contains(resume)
-                                    ? completedFuture(found)
-                                    : find(span.withStart(resume), asOf));
-                });
+    public CompletableFuture<Optional<String>> find(Span span, long asOf) {
+        String clusterId = sides.clusterId();
+        return sides.send(new Request.Scan(span, asOf, PAGE_ROWS, 0, false)).thenCompose(response -> {
+            Response.Rows page = (Response.Rows) response;
+            Key resume = page.resume();
+            Span read = resume == null ? span : span.withEnd(resume);
+            return sides.inCollection(archive -> firstDifference(
+                            page.versions().iterator(), archive.liveKeys(archive.chain(asOf, clusterId), read)))
+                    .thenCompose(found -> found.isPresent() || resume == null || !span.contains(resume)
+                            ? completedFuture(found)
+                            : find(span.withStart(resume), asOf));
+        });
     }
 
     private static Optional<String> firstDifference(Iterator<Version> ofCluster, Iterator<Version> ofBackups) {

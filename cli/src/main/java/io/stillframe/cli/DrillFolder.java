@@ -1,0 +1,57 @@
+package io.stillframe.cli;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.stillframe.backup.drill.TrialProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A drill's folder is locked while it runs, so that the next drill knows those that a power cut has left. */
+final class DrillFolder {
+    private static final String LOCK_FILE = "drill.lock";
+
+    /** A channel that is collected loses its lock. */
+    private static final List<FileChannel> HELD = new ArrayList<>();
+
+    private DrillFolder() {}
+
+    /** Locks the folder until this process ends, and deletes the abandoned ones beside it. */
+    static void occupy(Path folder) throws IOException {
+        Path draft = folder.resolve(LOCK_FILE + ".new");
+        HELD.add(FileChannel.open(draft, CREATE_NEW, WRITE));
+        HELD.getLast().lock();
+        Files.move(draft, folder.resolve(LOCK_FILE));
+        try (DirectoryStream<Path> others =
+                Files.newDirectoryStream(folder.resolve(".."), TrialProcess.FOLDER_PREFIX + "*")) {
+            for (Path other : others) {
+                if (!other.getFileName().equals(folder.getFileName())) {
+                    deleteIfAbandoned(other, folder);
+                }
+            }
+        }
+    }
+
+    private static void deleteIfAbandoned(Path other, Path own) {
+        try (FileChannel lock = FileChannel.open(other.resolve(LOCK_FILE), WRITE, NOFOLLOW_LINKS)) {
+            if (Files.getOwner(other, NOFOLLOW_LINKS).equals(Files.getOwner(own)) && lock.tryLock() != null) {
+                try (Stream<Path> paths = Files.walk(other)) {
+                    for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                        Files.deleteIfExists(path);
+                    }
+                }
+            }
+        } catch (IOException | UncheckedIOException _) {
+            // It is another user's, has only just begun, or is being deleted already.
+        }
+    }
+}

@@ -1,0 +1,52 @@
+# Drills
+
+## The problem
+
+`backup verify` reads a collection, and `fingerprint` can compare it with the cluster. Neither runs the code that a disaster runs, and neither says how long that takes. A team that wanted
+both wrote a script: start nodes, restore, take two fingerprints, delete the nodes. Such a script leaves decrypted data when it is killed, fails on every key that has expired since
+the backup, and brings the source's schedules into its nodes.
+
+## Where the nodes run
+
+| Option | For | Against |
+|---|---|---|
+| `local start`, a process for each node | Exists | Its nodes are made to outlive the command. `--key-command` would stand on their command lines, which every user can read |
+| In the command's own process | A kill ends them | Nothing deletes their folder after SIGKILL. A serving node or a worker cannot share its heap with them |
+| **One child process, inside a shell** | The order comes through a pipe, and the child ends when the pipe does. The shell runs `rm -rf` after it, whoever died and how. The command, a worker and a node all start it alike | Three nodes share one heap and one compiler |
+
+Only the first was ever run, by scripts; the second was reasoned. A power cut, or SIGKILL to the shell too, still leaves the folder. So each drill locks a file in its own, and deletes the unlocked folders beside it.
+
+The nodes form a blank cluster and run an ordinary restore of keys, not `init --restore`. So the source's schedules, users and settings never arrive, and no rule has to keep them idle.
+The price: a drill decodes that configuration, but does not apply it.
+
+A restore leaves a hold that lasts a day, and the nodes die without ending their jobs in order. The child deletes its holds as it exits, and the parent does if the child was killed.
+
+## The comparison
+
+Scanning both clusters side by side would be simplest, and would name the key. But it pulls every value through the live leaders as unthrottled reads, and holds no history.
+So the cluster runs its fingerprint job, which now takes a span, and does so before the restore, while it still has the moment. The scan runs only after a difference, to name the key.
+
+Keys that expire between the backup and the drill are rightly missing from the restored nodes. The live job cannot leave them out, since the time at which the restored nodes
+will be hashed is not known yet. Leaving out every key that has a deadline would prove nothing about them. Fingerprints are sums, so if the two differ, the child reads the chain once more and adds the keys that had expired.
+
+A moment that the cluster no longer retains is restored all the same. It passes only against a recorded fingerprint, since a drill that compared nothing must not look like one that did.
+
+A restore goes round a missing file where it can, and a sample may not touch it. A drill therefore first lists the files of the whole chain.
+
+## The estimate
+
+The drill runs as many nodes as there are replicas, so its machine does all the work that a real restore spreads over the cluster. The estimate is the drill's own time, with the loading
+scaled to all data and divided by the cluster's machines. The loading is timed over the second half of the bytes.
+
+Measured at **1.5 GB**, not at the 20 GB of the target, which the disk did not allow: three nodes on the same four cores, encrypted, from a folder, one run each, on a machine with a load of 85.
+
+| Restore | Took | Estimate for all |
+|---|---|---|
+| Sample of 1.4% | 3.9 s | 101 s |
+| Sample of 14% | 9.0 s | 18.8 s |
+| Sample of 40% | 10.9 s | 16.8 s |
+| Whole drill | 12.3 s | 12.3 s |
+| `init --restore` into three processes | 17.9 s | |
+
+A tiny sample is still far off: all of it is warm-up. The whole drill was 31% quicker than the real restore. The likely cause is that three processes each compile the same code, which would fade with size; that was not checked.
+Nor was the division by machines.
