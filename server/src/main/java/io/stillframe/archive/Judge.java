@@ -116,9 +116,9 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
 
     private static List<BackupSummary> replacing(RoundId round, View view) {
         List<BackupSummary> wider =
-                view.fitFor(Purpose.READING.barring(Standing.OTHER_KEY)).replacing(round);
+                view.fitFor(Purpose.READING.barring(Standing.OTHER_KEY)).standingInFor(round);
         // One with a later key may have replaced it, or one that cannot be read. The caller must hear of either.
-        wider = wider.isEmpty() ? view.fitFor(Purpose.READING).replacing(round) : wider;
+        wider = wider.isEmpty() ? view.fitFor(Purpose.READING).standingInFor(round) : wider;
         if (wider.isEmpty()) {
             view.contents().requireNoneUnreadable();
             throw Manifests.noSuchBackup(round.toString());

@@ -114,6 +114,19 @@ final class RestorableTimes {
         return !wider.isEmpty() && wider.getLast().asOf() >= round.asOf() ? wider : List.of();
     }
 
+    /** What to read in place of a deleted round. One of the {@link EmptyRounds} gives way to a longer one of its own level. */
+    List<BackupSummary> standingInFor(RoundId round) {
+        List<BackupSummary> wider = replacing(round);
+        return !wider.isEmpty()
+                ? wider
+                : backupsOf(round.clusterId()).reversed().stream()
+                        .filter(later -> RoundId.isRound(later.id())
+                                && later.from() == round.from()
+                                && later.asOf() > round.asOf())
+                        .limit(1)
+                        .toList();
+    }
+
     private List<BackupSummary> furthestOfLines(String clusterId, Function<Line, List<BackupSummary>> links) {
         List<BackupSummary> plain = links.apply(line(clusterId, false));
         List<BackupSummary> encrypted = links.apply(line(clusterId, true));

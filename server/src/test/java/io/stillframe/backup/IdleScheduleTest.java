@@ -16,13 +16,15 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
 import org.junit.jupiter.api.Test;
 
 /** A continuous schedule of a cluster that gets no writes. */
 class IdleScheduleTest extends ClusterFixture {
     @BeforeEach
     void fallIdle() {
-        cluster.load(40, 40);
+        cluster.load(40, 400);
         cluster.splitEvery(40, 10);
         cluster.call(
                 new ScheduleCalls.CreateSchedule(1, URI, null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
@@ -91,6 +93,40 @@ class IdleScheduleTest extends ClusterFixture {
                     .isEqualTo(cluster.acknowledged.contentsAt(written));
             pass(pause);
         }
+    }
+
+    @Test
+    void aRestoreOutlastsTheRoundThatItChose() {
+        pass(150);
+        TestCluster target = anotherCluster("b", 1);
+        target.set("restore.rate", "1KiB");
+        JobInfo restore = target.untilWaitingFor(target.startRestore(JobCalls.NEWEST, ""), "restore.rate");
+        String chosen = archive.chain(restore.asOf()).ids().getLast();
+
+        target.call(new JobCalls.PauseJob(restore.job()));
+        pass(400);
+        assertThat(archive.list()).noneMatch(backup -> backup.id().equals(chosen));
+        target.call(new JobCalls.ResumeJob(restore.job()));
+
+        target.hurry(restore);
+        assertThat(target.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void aStandbyFollowsEmptyRoundsAlsoAfterAPause() {
+        TestCluster standby = anotherCluster("b", 1);
+        JobInfo job = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        pass(30);
+        standby.call(new JobCalls.PauseJob(job.job()));
+        pass(400);
+        standby.call(new JobCalls.ResumeJob(job.job()));
+        pass(10);
+        assertThat(standby.show(job).lagSeconds()).isLessThan(12);
+
+        cluster.write(List.of(TestCluster.key(3)), 10);
+        pass(5);
+        standby.completed(standby.call(new JobCalls.PromoteJob(job.job(), false)));
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
     }
 
     @Test
