@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.Tiers.Tier;
 import io.stillframe.archive.format.BackupSummary;
+import java.util.Optional;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,7 +70,10 @@ final class KeptBackups {
                 .toList();
     }
 
-    /** If a period's newest full may be wrong, its newest dependable one stays too. A period with only damaged ones does not count. */
+    /**
+     * If a period's newest full may be wrong, its newest dependable one stays too or, without any, its newest sound one. A
+     * period with only damaged ones does not count.
+     */
     private void keep(
             Tier tier,
             List<BackupSummary> newestFirst,
@@ -90,8 +94,9 @@ final class KeptBackups {
                 return;
             }
             ids.add(newest.id());
-            fulls.stream().filter(isDependable).findFirst().ifPresent(full -> keep(full, fulls));
-            counted += fulls.stream().anyMatch(isSound) ? 1 : 0;
+            Optional<BackupSummary> sound = fulls.stream().filter(isSound).findFirst();
+            fulls.stream().filter(isDependable).findFirst().or(() -> sound).ifPresent(full -> keep(full, fulls));
+            counted += sound.isPresent() ? 1 : 0;
         }
     }
 

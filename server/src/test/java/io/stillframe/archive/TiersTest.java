@@ -135,6 +135,23 @@ class TiersTest {
         assertThat(daysOfFulls()).map(LocalDate::toString).containsExactly("2030-01-29", "2030-01-31", "2030-02-05");
     }
 
+    @Test
+    void aMonthWithOnlyUnprovedFullsKeepsASoundOne() {
+        Tiers tiers = new Tiers(0, 0, 2, 0);
+        backUp("2029-12-31");
+        long last = night(LocalDate.parse("2030-01-31"));
+        history.backUp(archive, History.incremental(last - 31 * DAY, last));
+        History.merge(archive, last - DAY, new Random(1));
+        History.flipABitOf(destination, History.merge(archive, last, new Random(2)));
+        backUp("2030-02-05");
+
+        assertThatThrownBy(() -> prune(LocalDate.parse("2030-02-05"), 0, tiers)).hasMessageContaining("merged");
+        archive.verify(null, Runnable::run);
+        prune(LocalDate.parse("2030-02-05"), 0, tiers);
+
+        assertThat(daysOfFulls()).map(LocalDate::toString).containsExactly("2030-01-30", "2030-01-31", "2030-02-05");
+    }
+
     private void backUp(String... days) {
         Stream.of(days).map(LocalDate::parse).forEach(this::backUp);
     }
