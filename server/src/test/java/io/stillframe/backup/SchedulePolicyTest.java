@@ -72,6 +72,30 @@ class SchedulePolicyTest extends ClusterFixture {
     }
 
     @Test
+    void aNewScheduleDoesNotClaimABackupWhoseHistoryWentWhileItLooked() {
+        cluster.set("history.retention", "5s");
+        JobInfo byHand = cluster.completed(cluster.startFull());
+        boolean[] delayed = {false};
+        destination.beforeEachCall((_, name) -> {
+            if (!delayed[0] && name.equals("damage")) {
+                delayed[0] = true;
+                pass(15);
+            }
+        });
+
+        create(URI, YEARLY + ", 'incremental': '0 * * * * *'");
+        pass(20);
+
+        assertThat(delayed[0]).isTrue();
+        assertThat(cluster.status().gcThreshold()).isGreaterThan(byHand.asOf());
+        assertThat(schedule().warnings()).isEmpty();
+        assertThat(schedule().lastSuccess()).isZero();
+        writeFor(120);
+        assertThat(archive.contents().restorable()).hasSize(2);
+        assertThat(schedule().warnings()).isEmpty();
+    }
+
+    @Test
     void roundsBeginAndEndWithTheOption() {
         create(URI, "'full': '0 * * * * *'");
         cluster.until(

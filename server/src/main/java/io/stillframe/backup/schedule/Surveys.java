@@ -267,11 +267,16 @@ final class Surveys {
         onDamage.put(schedule.id(), restsOnDamage);
         Schedule next = schedule.lastSuccess() == 0 ? schedule.withSuccess(cover.newest()) : schedule;
         if (schedule.incremental() != null) {
-            gaps.compute(schedule.id(), (_, _) -> cover.lastGap());
             next = next.withChained(cover.followable());
             if (cover.unsavedAfter() > 0) {
                 next = next.withCoveredTo(cover.unsavedAfter(), term.time());
             }
+            // Nothing holds history for a new schedule, so the backup that it was to follow may be out of reach by now.
+            if (schedule.lastSuccess() == 0 && held.hasLost(next)) {
+                store.doubt(schedule.id());
+                return;
+            }
+            gaps.compute(schedule.id(), (_, _) -> cover.lastGap());
         }
         // Once a term for each need, so that a full that fails is not tried again and again.
         if (!restsOnDamage && !cover.restsOnDoubtfulFull()) {
