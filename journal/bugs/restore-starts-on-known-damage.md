@@ -11,8 +11,9 @@
 - Nobody may have run `backup verify`, or it may not write to the replica. So a restore also looks for the files of its last 32 backups.
 - A note may be out of date, as in a replica that copied the note but has a sound file, or be about other keys. Refusing on the note alone would close a read-only collection for good.
   So the wanted keys of that backup are read again, up to 256 MiB. Beyond that the note stands, and `--accept-incomplete` overrules it.
+- A wrong bit that nobody has noted shows only in the load. That failure names the newest time before the backup. It writes no note, since a replica's file may only be late.
 - A repair still takes a damaged chain, since it has no other source.
 
 **Cost.** One listing and one catalog for each of those backups, side by side, before a restore starts. Backups of over 100,000 files are left out.
 
-**Tests.** `DamageNotesTest`.
+**Tests.** `DamageNotesTest` and `StandbyTest.aLoadThatMeetsDamageNamesATimeThatWorks`.

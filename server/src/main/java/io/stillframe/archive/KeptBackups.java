@@ -2,13 +2,13 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.Tiers.Tier;
 import io.stillframe.archive.format.BackupSummary;
-import java.util.Optional;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;

@@ -1,6 +1,7 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Keyring;
@@ -108,6 +109,18 @@ public final class View {
         return Stream.of(Stream.ofNullable(contents.damagedLog()), damaged().values().stream(), keyWarnings())
                 .flatMap(warnings -> warnings)
                 .toList();
+    }
+
+    /** What to do about a failure, if it names a file of one of the cluster's backups. */
+    public Optional<String> adviceAfter(String failure, String clusterId) {
+        return contents.backups().stream()
+                .filter(backup -> failure.contains(Layout.folderOf(backup.id()) + "/"))
+                .findFirst()
+                .map(bad -> newestRestorable(clusterId, bad.startsChain() ? bad.firstRestorable() - 1 : bad.from()))
+                .filter(OptionalLong::isPresent)
+                .map(time ->
+                        "The newest time before that backup is --as-of " + RestorableTimes.describe(time.getAsLong())
+                                + ". After `backup verify`, a restore or a standby goes round the damage where it can");
     }
 
     IncompleteBackups incomplete() {

@@ -7,6 +7,8 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.Verification;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
@@ -16,8 +18,6 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
-import io.stillframe.backup.api.JobCalls;
-import io.stillframe.backup.api.JobInfo;
 import org.junit.jupiter.api.Test;
 
 /** A continuous schedule of a cluster that gets no writes. */

@@ -22,6 +22,7 @@ import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Futures;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyTest extends ClusterFixture {
     private static final int KEYS = 300;
@@ -215,6 +217,49 @@ class StandbyTest extends ClusterFixture {
 
     static IntStream seeds() {
         return IntStream.rangeClosed(1, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoadThatMeetsDamageNamesATimeThatWorks(boolean follows) {
+        JobInfo sound = changeAndBackUp(0);
+        History.flipABitOf(destination, changeAndBackUp(1).id());
+        changeAndBackUp(2);
+        TestCluster other = anotherCluster("c", 1);
+
+        JobInfo failed = other.ended(follows ? other.startStandby() : other.startRestore(JobCalls.NEWEST, ""));
+
+        assertThat(failed.error()).contains("damaged", "--as-of " + sound.asOf(), "backup verify");
+        archive.verify(null, Runnable::run);
+        JobInfo again = follows ? other.startStandby() : other.startRestore(sound.asOf(), "");
+        other.completed(follows ? other.call(new JobCalls.PromoteJob(again.job(), true)) : again);
+        assertThat(other.contents()).isEqualTo(cluster.acknowledged.contentsAt(sound.asOf()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUndoingOutlastsItsCoordinator(boolean promotedMeanwhile) {
+        standby.call(new JobCalls.PauseJob(job.job()));
+        cluster.load(KEYS, 300);
+        JobInfo sound = changeAndBackUp(0);
+        cluster.write(List.of(key(KEYS - 1)), 33);
+        History.flipABitOf(
+                destination, cluster.completed(cluster.startIncremental()).id());
+        standby.call(new JobCalls.ResumeJob(job.job()));
+        String undoing = "its keys to reach " + Timestamps.toInstant(full.asOf());
+        while (!undoing.equals(standby.show(job).waitingFor())) {
+            assertThat(standby.show(job).asOf()).isEqualTo(full.asOf());
+        }
+
+        TestNode coordinator = standby.coordinator();
+        coordinator.cutPower();
+        coordinator.start();
+
+        if (!promotedMeanwhile) {
+            awaitReached(sound);
+        }
+        JobInfo opened = standby.completed(standby.call(new JobCalls.PromoteJob(job.job(), true)));
+        assertThat(standby.contents()).isEqualTo(cluster.acknowledged.contentsAt(opened.asOf()));
     }
 
     @Test

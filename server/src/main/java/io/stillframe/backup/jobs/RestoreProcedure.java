@@ -9,11 +9,16 @@ import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Strays;
+import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Setting;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * load from a frozen node is refused, and then takes the span back to its {@link Baseline}.
  */
 final class RestoreProcedure implements Procedure {
+    /** The keys stay closed meanwhile. */
+    private static final Duration ADVICE_TIMEOUT = Duration.ofSeconds(5);
+
     private record Chosen(@Nullable String collectionId, RestoreSource source) {
         RestorePlan plan(Closure closure, Following following) {
             Chain chain = source.chain();
@@ -235,9 +243,26 @@ final class RestoreProcedure implements Procedure {
 
     private CompletableFuture<Job> load(Job job, PhaseRun run, Fence fence) {
         return run.work(workOf(job, fence))
+                .exceptionallyCompose(failure -> withAdvice(job, failure))
                 .thenCompose(outcome -> job.order().mode() == RestoreMode.FOLLOW
                         ? completedFuture(job.in(Phase.FOLLOWING))
                         : afterLastWrite(job.with(outcome), Phase.FINISHING));
+    }
+
+    /** Damage that nobody has noted shows only now, and the operator needs a time that works. */
+    private CompletableFuture<Outcome> withAdvice(Job job, Throwable failure) {
+        String source = job.restore().source().cluster();
+        if (source == null || Defects.isDefect(failure) || !Trouble.of(failure).fatal()) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        String reason = Trouble.of(failure).reason();
+        CompletableFuture<Optional<String>> asked =
+                term.archives().call(expectedAt(job), archive -> archive.view().adviceAfter(reason, source));
+        return Futures.withTimeout(term.cluster().loop(), asked, ADVICE_TIMEOUT, "reading the collection")
+                .exceptionally(_ -> Optional.empty())
+                .thenCompose(advice -> advice.isPresent()
+                        ? Futures.failed(ErrorCode.ERR, reason + ". " + advice.get())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     static Location expectedAt(Job job) {
