@@ -35,7 +35,7 @@ They need not be durable before history goes: an older look only gives a longer 
 | `history.max-hold` of jobs, schedules, merges and feeds; the time that an incremental gets on a full disk | Running time |
 | Protections of finished backups and dropped schedules | Their expiry is put off by each gap |
 | `--keep`, and the rows of ended jobs | Running time |
-| Readers' holds in a collection, and abandoned merges | The owner takes the gaps of its last day off its clock. A reader dates its hold by the later of its own time and its backup's |
+| Readers' holds in a collection, and abandoned merges | The owner takes the gaps of its last day off its clock. A reader dates its hold by the later of its own time and the newest backup's. A command [judges it by the earlier](bugs/wrong-clocks-end-holds.md) |
 | Receipts | Cluster time. A retry from before a jump is refused as too old, and its client reports `UNKNOWN`, so nothing is applied twice |
 | Leftovers of failed jobs, and the collection's log | They went by no age of cluster time |
 
@@ -53,9 +53,8 @@ last time that the look or the GC threshold proves, so a stop on 0.7.1 and a sta
 
 ## Left
 
-- A restore of an old moment, by a cluster whose clocks are over a day slow, writes a hold that the owner takes for expired. If that moment is
-  also beyond `--keep`, the restore can fail with a missing file.
-- `backup delete` and `backup merge` judge holds by the clock of the machine that they run on.
+- A cluster whose clocks are over a day slow writes a hold that the owner takes for expired, if the newest backup is over a day old too. If the moment that it
+  restores is also beyond `--keep`, the restore can fail with a missing file.
 
 ## Do the tests notice?
 

@@ -31,6 +31,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -374,6 +375,11 @@ public final class Archive implements AutoCloseable {
     public void hold(String reader, String clusterId, long from, long expiresAt) {
         requireMounted();
         holds.put(reader, clusterId, from, expiresAt);
+    }
+
+    /** The same for so long. The owner judges a hold by its own time, which its backups show to be later if the reader's clock is slow. */
+    public void holdFor(String reader, String clusterId, long from, long now, Duration lifetime) {
+        hold(reader, clusterId, from, Math.max(now, inventory.newestTime()) + lifetime.toNanos());
     }
 
     public void release(String reader) {

@@ -62,16 +62,16 @@ public final class Deletions {
         return eraser.pins();
     }
 
-    /** What readers have asked to be kept. */
+    /** What readers have asked to be kept. The clock may be fast, so a hold ends only once some backup is later too. */
     public List<Holds.Hold> holds(long now) {
-        return holds.live(now);
+        return holds.live(Math.min(now, inventory.newestTime()));
     }
 
     private Pruner pruner() {
         return new Pruner(holds, eraser, archive.merges().proofs(), Ownership::mayDelete);
     }
 
-    /** Deletes backups, unless another needs one of them or a reader holds one. It finishes an attempt that was interrupted. */
+    /** Deletes backups, unless another needs one of them or a reader {@linkplain #holds holds} one. It finishes an attempt that was interrupted. */
     public void delete(Set<String> ids, long now, Executor executor) {
         inventory.manifests().forget();
         Snapshot before = inventory.snapshot(Scope.ALL);
@@ -84,7 +84,7 @@ public final class Deletions {
         pins().requireSpared(before, ids);
         eraser.eraseIfBarred(ids);
         new BeyondTheLog(destination, inventory).requireNoneNeeds(ids);
-        NamedDeletion deletion = new NamedDeletion(holds, eraser, ids, now);
+        NamedDeletion deletion = new NamedDeletion(holds, eraser, ids, Math.min(now, before.newestTime()));
         readingBackHere(executor, evidence -> {
             deletion.run(evidence);
             return ids;

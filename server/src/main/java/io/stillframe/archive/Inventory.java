@@ -46,6 +46,11 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer, Cata
         return read(entry -> log.backups(entry, scope.farEnough()));
     }
 
+    /** A time that the owner has reached, whatever this machine's clock shows: that of the newest backup, or 0. */
+    long newestTime() {
+        return snapshot(new Scope(_ -> true)).newestTime();
+    }
+
     Destination destination() {
         return importer.destination();
     }

@@ -127,7 +127,7 @@ public final class Merges {
         MergePlan plan = merge.plan();
         long from =
                 Math.min(plan.asOf(), archive.manifest(plan.chain().getFirst()).asOf());
-        archive.hold(plan.id(), plan.clusterId(), from, now + HOLD_NANOS);
+        archive.holdFor(plan.id(), plan.clusterId(), from, now, Holds.LIFETIME);
         if (!isStored(plan)) {
             clearUp(plan);
         }
@@ -156,7 +156,8 @@ public final class Merges {
         for (int attempts = 0; ; attempts++) {
             Inventory.requirePatience(attempts);
             String owner = requireMayMerge(clusterId);
-            sweep(now);
+            // This machine's clock may be fast, and the others' merges well under way.
+            sweep(Math.min(now, inventory.newestTime()));
             Long asOf = asked != null ? asked : interruptedAt(now);
             Chain chain = asOf != null ? soundChain(asOf, owner) : newestChain(owner);
             Manifest base = chain.backups().getFirst();

@@ -36,6 +36,10 @@ record Snapshot(
                 || entry.unread().contains(id);
     }
 
+    long newestTime() {
+        return backups.isEmpty() ? 0 : backups.getLast().asOf();
+    }
+
     Set<String> ids() {
         return Stream.concat(backups.stream().map(BackupSummary::id), entry.unread().stream())
                 .collect(Collectors.toCollection(HashSet::new));

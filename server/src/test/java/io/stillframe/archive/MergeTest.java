@@ -356,10 +356,10 @@ class MergeTest {
         assertThat(History.prune(archive, History.CLUSTER, 400)).isEmpty();
         assertThatThrownBy(() -> archive.deletions().delete(Set.of("inc-200-300"), 0, Runnable::run))
                 .hasMessageContaining("--without-manifest --id " + id);
-        archive.merges().sweep(DAY - 1);
+        archive.merges().sweep(300 + DAY - 1);
         assertThat(archive.deletions().unfinished()).containsExactly(id);
 
-        archive.merges().sweep(DAY);
+        archive.merges().sweep(300 + DAY);
         assertSoundAndTidy();
     }
 
@@ -690,7 +690,7 @@ class MergeTest {
         return operation != MemoryDestination.Operation.READ && operation != MemoryDestination.Operation.LIST;
     }
 
-    private static BackupSpec full(long asOf) {
+    static BackupSpec full(long asOf) {
         return new BackupSpec(
                 "full-" + asOf,
                 History.CLUSTER,

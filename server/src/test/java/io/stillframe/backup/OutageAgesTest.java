@@ -8,6 +8,7 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.meta.Admin;
@@ -130,15 +131,53 @@ class OutageAgesTest extends ClusterFixture {
         assertThat(new Holds(destination).live(put())).singleElement().matches(hold -> hold.from() == full.asOf());
     }
 
-    /** Returns a time after it. */
-    private long switchOffForThreeDays() {
+    @Test
+    void norIsThatOfASlowClusterWhichRestoresAnOldBackup() {
+        JobInfo old = cluster.completed(cluster.startFull());
+        switchOffForThreeDays();
+        cluster.completed(cluster.startFull());
+        TestCluster target = anotherCluster("b", 3);
+        JobInfo restore = target.startRestore(old.asOf(), "");
+        target.until(restore, _ -> !new Holds(destination).live(0).isEmpty());
+
+        assertThat(new Holds(destination).live(put())).singleElement().matches(hold -> hold.from() == old.asOf());
+    }
+
+    @Test
+    void aContinuousScheduleSavesEveryMomentOfAProbationAndOfItsEnd() {
+        cluster.set("history.retention", "2s");
+        cluster.call(new CreateSchedule(
+                1, URI, null, NEVER, null, Duration.ofHours(1).toNanos(), false, true, Pace.USUAL, false));
+        pass(45);
         long before = put();
+
+        rebootThreeDaysAhead();
+        long lagging = put();
+        pass(75);
+        assertThat(archive.contents().restorable()).singleElement().matches(period -> period.to() >= lagging);
+
+        pass(540);
+        long after = put();
+        pass(75);
+        assertThat(Duration.ofNanos(after - before)).isGreaterThan(Duration.ofDays(3));
+        assertThat(archive.contents().restorable())
+                .singleElement()
+                .matches(period -> period.from() <= before && period.to() >= after);
+    }
+
+    private void rebootThreeDaysAhead() {
         for (TestNode node : cluster.nodes) {
             node.cutPower();
             node.setWallError(Duration.ofDays(3));
         }
         cluster.nodes.forEach(TestNode::start);
         pass(15);
+    }
+
+    /** Returns a time after it. */
+    private long switchOffForThreeDays() {
+        long before = put();
+        rebootThreeDaysAhead();
         cluster.call(new Admin.AcceptClocks());
         long after = put();
         assertThat(Duration.ofNanos(after - before)).isGreaterThan(Duration.ofDays(3));

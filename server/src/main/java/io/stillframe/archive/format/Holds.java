@@ -71,7 +71,7 @@ public final class Holds {
                 .toList();
     }
 
-    private static String nameOf(String reader) {
+    public static String nameOf(String reader) {
         check(Layout.isId(reader), "a reader's name has only letters, digits, '-' and '_'");
         return Layout.HOLDS + "/" + reader + SUFFIX;
     }

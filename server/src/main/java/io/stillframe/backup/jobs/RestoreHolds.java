@@ -85,9 +85,9 @@ final class RestoreHolds {
 
     private CompletableFuture<Void> holdBriefly(Choice choice) {
         Job job = choice.job();
-        long expiresAt = expiryAfter(choice.from(), FIRST_LIFETIME);
+        long now = term.time();
         CompletableFuture<Void> done =
-                ask(job, archive -> archive.hold(job.name(), choice.source(), choice.from(), expiresAt));
+                ask(job, archive -> archive.holdFor(job.name(), choice.source(), choice.from(), now, FIRST_LIFETIME));
         attempts.put(job.id(), new Attempt(nowNanos(), false, done));
         return done;
     }
@@ -112,13 +112,8 @@ final class RestoreHolds {
     }
 
     private CompletableFuture<Void> renew(Job job, String source) {
-        long expiresAt = expiryAfter(job.asOf(), Holds.LIFETIME);
-        return ask(job, archive -> archive.hold(job.name(), source, heldFrom(job, archive), expiresAt));
-    }
-
-    /** The owner judges a hold by its own time, which its backups show to be later if this cluster's clocks are slow. */
-    private long expiryAfter(long ownersTime, Duration lifetime) {
-        return Math.max(term.time(), ownersTime) + lifetime.toNanos();
+        long now = term.time();
+        return ask(job, archive -> archive.holdFor(job.name(), source, heldFrom(job, archive), now, Holds.LIFETIME));
     }
 
     /**
