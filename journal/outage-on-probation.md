@@ -62,6 +62,16 @@ The `probation` scenario judges every answer by the true time. Its first seeds f
 - Without NTP, lifetimes are refused for ten minutes after a long outage, or until `clock accept`.
 - Wall clocks that are set forward by a minute are followed only by drift, in 33 hours, or on `clock accept`. Times of day in `--as-of` are refused meanwhile.
 
+## Was the old limit wrong?
+
+A second reader checked the longer limit of the `outage` scenario, since a failing fault test is no reason to change it. The old one did rest on a wall clock.
+
+The absent node may have stamped 20 s beyond the saved time, so no write can be revealed until cluster time has passed that. After an outage of 1 s, that takes a wait or a jump.
+The scenario always gave right clocks 40 s for the wait. It gave clocks that were an hour ahead only 20 s, which only a jump meets, and a jump puts cluster time ahead of the true time.
+With such clocks, the nodes cannot tell an outage of 40 s from one of 1 s, so they must wait there too.
+
+The scenario never noticed that price. It now fails if cluster time is ever a second ahead of the true time. A planted jump of 20 s fails that check.
+
 ## Left
 
 - After a reboot of all machines, an error of under a minute is believed at once.

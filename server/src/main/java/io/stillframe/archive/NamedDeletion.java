@@ -112,7 +112,9 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
                         + (MergeId.isMerged(hold.reader())
                                 ? "an unfinished merge. Complete that, or give it up with `backup delete --without-manifest --id "
                                         + hold.reader() + "`"
-                                : "a restore, " + hold.reader() + ". Wait for it to end, or cancel it. If its cluster is gone, remove the file " + Holds.nameOf(hold.reader()))
+                                : "a restore, " + hold.reader()
+                                        + ". Wait for it to end, or cancel it. If its cluster is gone, remove the file "
+                                        + Holds.nameOf(hold.reader()))
                         + ". Unless renewed, the hold ends with the first backup after "
                         + RestorableTimes.describe(hold.expiresAt()));
             }

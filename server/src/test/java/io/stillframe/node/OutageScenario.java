@@ -24,6 +24,9 @@ public final class OutageScenario {
     private static final Key WEST = Key.of("west");
     private static final Key YONDER = Key.of("yonder");
 
+    /** A start that skipped its wait by jumping would be further ahead of the true time. */
+    private static final long LEAD_NANOS_MAX = Duration.ofSeconds(1).toNanos();
+
     private final Simulator simulator;
     private final TestCluster cluster;
     private final List<TestNode> nodes;
@@ -159,6 +162,10 @@ public final class OutageScenario {
         writers.forEach(clock -> revealed = Math.max(revealed, clock.now() - 1));
         if (cluster.timelinesOfWriters().size() > 1 || writers.stream().anyMatch(clock -> clock.stamp() <= revealed)) {
             simulator.fail("A write could be stamped below an earlier one", new IllegalStateException());
+        }
+        long trueTime = nodes.getFirst().machine.wallNanos();
+        if (writers.stream().anyMatch(clock -> clock.now() > trueTime + LEAD_NANOS_MAX)) {
+            simulator.fail("Cluster time is ahead, so keys expire early", new IllegalStateException());
         }
         simulator.after(Duration.ofMillis(40).toNanos(), this::watchOrder);
     }
