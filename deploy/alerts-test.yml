@@ -30,6 +30,22 @@ tests:
         eval_time: 4h
         exp_samples:
           - { labels: '{alertname="StillframeBackupOverdue",severity="page"}', value: 1 }
+  - name: a schedule's copy hangs, while its backups go on
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_cluster_nodes{job="stillframe"}', values: 3+0x100 }
+      - { series: 'stillframe_cluster_schedule_missed{job="stillframe",schedule="1"}', values: 0+0x100 }
+      - { series: 'stillframe_cluster_schedule_warnings{job="stillframe",schedule="1"}', values: 1+0x100 }
+      - { series: 'stillframe_cluster_schedule_copy_lag_seconds{job="stillframe",schedule="1"}', values: 0+60x100 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 70m
+        exp_samples:
+          - { labels: '{alertname="StillframeCopyBehind",severity="page"}', value: 1 }
+          - { labels: '{alertname="StillframeScheduleWarns",severity="ticket"}', value: 1 }
   - name: a continuous schedule falls behind
     interval: 1m
     input_series:

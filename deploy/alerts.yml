@@ -42,8 +42,14 @@ groups:
         for: 30m
         labels: { severity: ticket }
         annotations:
-          summary: "Schedule {{ $labels.schedule }} has a gap, has found damage, or cannot prune, fold or merge"
+          summary: "Schedule {{ $labels.schedule }} has a gap, has found damage, or cannot prune, fold, merge or copy"
           description: "'stillframe schedule list' says which, and what to do."
+      - alert: StillframeCopyBehind
+        expr: max by (job, schedule) (stillframe_cluster_schedule_copy_lag_seconds) > 3600
+        labels: { severity: page }
+        annotations:
+          summary: "Schedule {{ $labels.schedule }}'s second copy is {{ $value | humanizeDuration }} behind"
+          description: "'stillframe schedule list' says why. Without incrementals, set the limit above the time that copying a full takes."
       - alert: StillframeContinuousBackupBehind
         expr: max by (job, schedule) (stillframe_cluster_schedule_lag_seconds) > 60
         for: 1m

@@ -42,3 +42,18 @@ A mark of how far the copy has got would be simpler, but would never fill a gap 
 The copier takes no hold in the source. It needs no right to write there, and a dead copy cannot stop pruning.
 
 Removing a pin does not travel. It is a deletion by other means, and a pin that was put on the copy alone could not be told from it.
+
+## On a schedule
+
+| Option | Why not |
+|---|---|
+| Each exporter writes to both places | A slow second region then slows every backup, and a hung one stops it |
+| The coordinator copies everything | A nightly full of 40 TB is 460 MB/s, through the node that leads the metadata |
+| A job for each backup | A round every two seconds would be a row and a log entry of the cluster each |
+| **The coordinator runs the copier, and spreads its large backups as tasks** | Chosen |
+
+The coordinator copies rounds and incrementals up to 128 MiB itself, at up to 64 MiB/s, on threads of normal priority. A node has room for few tasks, and a round
+that waited for a full's would lag by as long. Fulls, and the reading back before a pruning, go to all nodes under their governors. They use the copy's own threads and
+their own share of memory, since a call to a hung mount never gives either back.
+
+Nothing is stored in the cluster. So a new coordinator reads a half-copied full back from its start, though it sends no file again, and counts the lag from the start of its term.

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "copy", description = "Bring a second collection up to date. Needs no cluster.")
 final class CopyCommand extends BackupCommands.OnCollection {
-    private static final long STEP_BYTES_MAX = 128 << 20;
+    private static final long STEP_BYTES_MAX = 64 << 20;
     private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
     private static final Duration NEWS_PERIOD = Duration.ofSeconds(10);
     private static final String TIER_HELP = "Beyond --keep, keep the newest full of each of the last N ";
@@ -67,6 +67,7 @@ final class CopyCommand extends BackupCommands.OnCollection {
     @Option(names = "--keep-yearly", paramLabel = "N", description = TIER_HELP + "years.")
     int yearly;
 
+    private final long startedAt = Moment.nanosOf(Instant.now());
     private int backups;
     private long bytes;
     private int deleted;
@@ -95,13 +96,12 @@ final class CopyCommand extends BackupCommands.OnCollection {
         for (boolean first = true; ; first = false) {
             try (Archive source = KeyFileOption.open(collection.uri(), key);
                     Archive copy = KeyFileOption.open(destination, key)) {
-                Copier copier = new Copier(source, copy, retention);
+                Copier copier = new Copier(source, copy, retention, 0);
                 if (first) {
                     copier.begin(new SecureRandom());
                 }
                 if (!follow) {
-                    catchUp(copier);
-                    copier.tidySoon();
+
                     finish(source, catchUp(copier));
                     return;
                 }
@@ -147,7 +147,7 @@ final class CopyCommand extends BackupCommands.OnCollection {
             boolean more = false;
             try {
                 Copier.Progress progress = step(copier);
-                more = progress.more();
+                more = progress.more() && (progress.problems().isEmpty() || progress.bytes() > 0);
                 KeyChange change = progress.problems().isEmpty()
                         ? null
                         : source.ownership().keyChange(keys::read).orElse(null);
@@ -169,11 +169,12 @@ final class CopyCommand extends BackupCommands.OnCollection {
 
     private Copier.Progress step(Copier copier) throws InterruptedException {
         long startNanos = System.nanoTime();
-        Copier.Progress progress = copier.step(
-                Math.min(rate, STEP_BYTES_MAX), age -> Moment.nanosOf(Instant.now()) - age.toNanos(), ids -> {
-                    deleted += ids.size();
-                    news("Deleting from the copy: " + String.join(", ", ids) + ".");
-                });
+        // A single run tries a backup that fails only once, and so ends.
+        long now = follow ? Moment.nanosOf(Instant.now()) : startedAt;
+        Copier.Progress progress = copier.step(Math.min(rate, STEP_BYTES_MAX), age -> now - age.toNanos(), ids -> {
+            deleted += ids.size();
+            news("Deleting from the copy: " + String.join(", ", ids) + ".");
+        });
         backups += progress.listed().size();
         bytes += progress.bytes();
         if (follow) {

@@ -3,6 +3,8 @@ package io.stillframe.cli;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destinations;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.meta.Units;
 import io.stillframe.protocol.Json;
@@ -67,6 +69,29 @@ record ScheduleOption(
             tier("weekly", "weeks"),
             tier("monthly", "months"),
             tier("yearly", "years"),
+            new ScheduleOption(
+                    "copy-to",
+                    "DEST",
+                    ScheduleOption::collection,
+                    "/policy/copy/uri",
+                    "/policy/copy",
+                    "Keep a second collection there, as 'backup copy' does."),
+            value(
+                    "copy-keep",
+                    "AGE",
+                    Arguments.checked(ScheduleOption::keepNanos),
+                    "/policy/copy/retention/keep_nanos",
+                    "As --keep, for the copy. Default: all, which deletes none."),
+            tierOfCopy("daily"),
+            tierOfCopy("weekly"),
+            tierOfCopy("monthly"),
+            tierOfCopy("yearly"),
+            value(
+                    "copy-rate",
+                    "SIZE",
+                    new CopyCommand.Rate(),
+                    "/policy/copy/bytes_per_second_max",
+                    "The most bytes a second that a node copies, such as 20MiB."),
             new ScheduleOption(
                     "rate",
                     "SIZE",
@@ -141,13 +166,30 @@ record ScheduleOption(
                 "Beyond --keep, keep the newest full of each of the last N " + periods + " that have one, in UTC.");
     }
 
+    private static ScheduleOption tierOfCopy(String tier) {
+        return value(
+                "copy-keep-" + tier,
+                "N",
+                Arguments.checked(ScheduleOption::count),
+                "/policy/copy/retention/tiers/" + tier,
+                "As --keep-" + tier + ", for the copy.");
+    }
+
+    private static String collection(String typed) {
+        try {
+            return Destinations.normalize(typed);
+        } catch (ArchiveException refusal) {
+            throw new TypeConversionException(refusal.getMessage());
+        }
+    }
+
     static long keepNanos(String age) {
         return age.equalsIgnoreCase("all") || age.equals("0")
                 ? 0
                 : Units.parseDuration(age).toNanos();
     }
 
-    static int count(String text) {
+    private static int count(String text) {
         if (!text.matches("\\d{1,9}")) {
             throw new TypeConversionException("expected a whole number, but got '" + text + "'");
         }

@@ -1,7 +1,10 @@
 package io.stillframe.cli;
 
+import io.stillframe.archive.CopyRetention;
+import io.stillframe.archive.Tiers;
 import io.stillframe.archive.format.KeySource;
 import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls.CopyInfo;
 import io.stillframe.backup.api.ScheduleCalls.Merging;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.api.ScheduleOptions;
@@ -33,11 +36,23 @@ final class ScheduleText {
                                 + (options.fingerprint() ? ", with a fingerprint" : ""))
                 .field("Incremental", incrementals(schedule))
                 .field("Pace", pace(options.pace()))
-                .field("Keeps", keeps(schedule.keepSeconds(), options))
+                .field("Keeps", keeps(schedule.keepSeconds(), options.policy().tiers()))
                 .field("Last success", schedule.lastSuccess() == 0 ? "none yet" : Text.time(schedule.lastSuccess()))
                 .field("Lag", schedule.lagSeconds() == null ? null : Text.seconds(schedule.lagSeconds()))
                 .field("Jobs", schedule.running().isEmpty() ? null : Text.list(schedule.running()))
                 .field("Missed", schedule.warnings().isEmpty() ? schedule.missed() : null);
+        CopyInfo copy = schedule.copy();
+        if (copy != null) {
+            CopyRetention kept = options.policy().copy().retention();
+            long rate = options.policy().copy().bytesPerSecondMax();
+            table.field("Copy", copy.uri() + (rate == 0 ? "" : ", at most " + Text.bytes(rate) + "/s a node"))
+                    .field(
+                            "Copy keeps",
+                            keeps(Duration.ofNanos(kept.keepNanos()).toSeconds(), kept.tiers()))
+                    .field("Copied up to", copy.asOf() == 0 ? "nothing yet" : Text.time(copy.asOf()))
+                    .field("Copy's lag", Text.seconds(copy.lagSeconds()))
+                    .field("Left to copy", copy.lacking() == 0 ? null : Text.count(copy.lacking()) + " backups");
+        }
         Merging merge = schedule.merge();
         if (merge != null) {
             table.field("Merge", merge.progress() == null ? "not due" : Text.percent(merge.progress()))
@@ -76,13 +91,10 @@ final class ScheduleText {
         return pace.bytesPerSecondMax() > 0 ? "at most " + Text.bytes(pace.bytesPerSecondMax()) + "/s a node" : null;
     }
 
-    private static String keeps(long seconds, ScheduleOptions options) {
+    private static String keeps(long seconds, Tiers tiers) {
         if (seconds == 0) {
             return "all";
         }
-        return Text.seconds(seconds)
-                + (options.policy().tiers().isEmpty()
-                        ? ""
-                        : ", and fulls: " + options.policy().tiers());
+        return Text.seconds(seconds) + (tiers.isEmpty() ? "" : ", and fulls: " + tiers);
     }
 }

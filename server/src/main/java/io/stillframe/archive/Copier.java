@@ -6,9 +6,11 @@ import io.stillframe.archive.format.BoundedExecutor;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.protocol.Span;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * number of copiers may serve one copy. See journal/second-copy.md.
  */
 public final class Copier {
-    /** As a rule a file has up to 8 MiB, and each is held whole. */
-    private static final int FILES_AT_ONCE = 4;
+    /** Each is held whole, so a step's size bounds the memory. */
+    private static final int FILES_AT_ONCE = 16;
 
     /** After so many backups a step ends, and the next looks for newer ones. */
     private static final int BACKUPS_PER_STEP = 32;
@@ -52,25 +55,32 @@ public final class Copier {
      * What a step did, and where it left the copy.
      *
      * @param asOf the copy's newest moment, or 0
-     * @param sourceAsOf the source's
+     * @param lacking how many backups it has yet to get
      * @param listed the ids of the backups that it added
      * @param bytes that it wrote
      * @param more whether another step has work to do now
      * @param problems what the copy lacks or keeps until somebody mends it
      */
     public record Progress(
-            long asOf, long sourceAsOf, List<String> listed, long bytes, boolean more, List<String> problems) {}
+            long asOf,
+            int lacking,
+            List<String> listed,
+            long bytes,
+            boolean more,
+            List<String> problems,
+            List<Errand> errands) {}
+
+    /**
+     * Work on a large backup, which the caller shares out and then reports to {@link #onErrandEnded}. Each span needs a
+     * {@link Transfer}, or only a {@link ReadBack} in the copy.
+     */
+    public record Errand(String id, boolean onlyReadBack, List<Span> spans) {}
 
     private record Setback(ArchiveException failure, long at) {}
 
     /** Both collections at one time, and what follows from that. */
     private record Reading(
-            long sourceNumber,
-            long sourceAsOf,
-            CopyPlan plan,
-            Set<String> pinned,
-            String clusterId,
-            List<String> problems) {}
+            long sourceNumber, CopyPlan plan, Set<String> pinned, String clusterId, List<String> problems) {}
 
     private final Archive source;
     private final Archive copy;
@@ -79,6 +89,10 @@ public final class Copier {
     private final CopyIdentity identity;
     private final CopyNotes notes;
     private final CopyUpkeep upkeep;
+    private final CopyErrands errands;
+    /** The backups whose errands have succeeded. */
+    private final Set<String> copiedByOthers = new HashSet<>();
+
     private final Map<String, Transfer> transfers = new HashMap<>();
     private final Map<String, Setback> setbacks = new TreeMap<>();
 
@@ -88,8 +102,12 @@ public final class Copier {
     private @Nullable String whyNotDeleted;
     private long bytesCopied;
 
-    /** Both must have been opened with the same key. */
-    public Copier(Archive source, Archive copy, CopyRetention retention) {
+    /**
+     * Both must have been opened with the same key.
+     *
+     * @param helpers how many machines share its errands. With 0 it gives none, and does all itself
+     */
+    public Copier(Archive source, Archive copy, CopyRetention retention, int helpers) {
         this.source = source;
         this.copy = copy;
         this.retention = retention;
@@ -97,7 +115,8 @@ public final class Copier {
                 new BoundedExecutor(task -> copy.destination().concurrentReads().execute(task), FILES_AT_ONCE);
         identity = new CopyIdentity(source.inventory(), copy.inventory());
         notes = new CopyNotes(source, copy);
-        upkeep = new CopyUpkeep(copy, executor);
+        errands = new CopyErrands(helpers);
+        upkeep = new CopyUpkeep(copy, executor, errands);
     }
 
     /** Makes the copy where there is nothing, and refuses any place but that and a copy of this source. It may be repeated. */
@@ -149,19 +168,29 @@ public final class Copier {
         List<String> problems = new ArrayList<>(reading.problems());
         setbacks.forEach(
                 (id, setback) -> problems.add(notCopied(id, setback.failure().getMessage())));
-        Optional.ofNullable(whyNotDeleted).ifPresent(problems::add);
+        Stream.concat(upkeep.obstacles(), Stream.ofNullable(whyNotDeleted))
+                .forEach(why -> problems.add("could not delete the copy's old backups: " + why));
         return new Progress(
                 reading.plan().newest(),
-                reading.sourceAsOf(),
+                reading.plan().wanted().size(),
                 listed,
                 bytesCopied - bytesBefore,
                 lacksMore || deleting,
-                problems);
+                problems,
+                errands.takeFresh());
     }
 
-    /** Has the next step fold and prune, although its time has not come. */
-    public void tidySoon() {
-        deleting = true;
+    public void onErrandEnded(Errand errand, @Nullable ArchiveException failure, long now) {
+        errands.onEnded(errand);
+        last = null;
+        if (errand.onlyReadBack()) {
+            upkeep.onReadBack(errand.id(), failure, now);
+            deleting = true;
+        } else if (failure == null) {
+            copiedByOthers.add(errand.id());
+        } else {
+            setbacks.put(errand.id(), new Setback(failure, now));
+        }
     }
 
     private Reading read(ToLongFunction<Duration> ago, boolean thorough) {
@@ -180,6 +209,7 @@ public final class Copier {
 
         List<BackupSummary> held = to.fitFor(Purpose.INHERITING).all();
         Set<String> heldIds = held.stream().map(BackupSummary::id).collect(Collectors.toSet());
+        upkeep.keepOnly(heldIds);
         Set<String> pinned = source.deletions().pins().ids(from.snapshot());
         notes.copyPins(pinned, heldIds::contains);
         if (thorough) {
@@ -206,12 +236,11 @@ public final class Copier {
                 pinned,
                 retention.of(owner.cluster(), Math.max(sourceAsOf, to.contents().newestAsOf(owner.cluster())), ago),
                 full -> !(listedThere.contains(full.id()) ? from : to).has(full, Standing.UNPROVED));
-        transfers
-                .keySet()
-                .retainAll(plan.wanted().stream().map(BackupSummary::id).collect(Collectors.toSet()));
+        Set<String> wanted = plan.wanted().stream().map(BackupSummary::id).collect(Collectors.toSet());
+        transfers.keySet().retainAll(wanted);
+        copiedByOthers.retainAll(wanted);
         return new Reading(
                 from.snapshot().entry().number(),
-                sourceAsOf,
                 plan,
                 pinned,
                 owner.cluster(),
@@ -245,42 +274,68 @@ public final class Copier {
             if (backup == null) {
                 break;
             }
-            Transfer transfer;
+            String id = backup.id();
             try {
-                transfer = transfers.computeIfAbsent(backup.id(), _ -> transferOf(backup));
-                left -= transfer.advance(left);
-                if (transfer.isDone()) {
-                    transfers.remove(backup.id());
-                    if (!enter(backup, transfer.backup())) {
-                        return false;
+                boolean hasFiles = copiedByOthers.contains(id);
+                if (!hasFiles && errands.isForOthers(backup)) {
+                    copy.eraser().eraseIfBarred(List.of(id));
+                    errands.copy(backup, source);
+                    continue;
+                }
+                Transfer transfer = transfers.computeIfAbsent(id, _ -> transferOf(backup));
+                if (!hasFiles && !transfer.isDone()) {
+                    left -= transfer.advance(left);
+                    if (!transfer.isDone()) {
+                        continue;
                     }
+                }
+                transfer.copyCatalog();
+                boolean entered = enter(backup, transfer.backup());
+                forget(id);
+                if (!entered) {
+                    return false;
                 }
             } catch (ArchiveException failure) {
                 onFailure(backup, failure, now);
                 return false;
             }
-            if (transfer.isDone()) {
-                reading.plan().onListed(backup);
-                upkeep.onReadBack(backup.id());
-                listed.add(backup.id());
-                notes.copyPins(reading.pinned(), backup.id()::equals);
-            }
+            reading.plan().onListed(backup);
+            upkeep.onReadBack(id, null, now);
+            listed.add(id);
+            deleting |= RoundId.levelOf(id) > 0 || reading.pinned().contains(id);
+            notes.copyPins(reading.pinned(), id::equals);
         }
         return true;
     }
 
     private Optional<BackupSummary> next(CopyPlan plan) {
-        return plan.next(backup -> transfers.containsKey(backup.id()), backup -> !setbacks.containsKey(backup.id()));
+        return plan.next(
+                backup -> transfers.containsKey(backup.id()) || copiedByOthers.contains(backup.id()),
+                backup -> !setbacks.containsKey(backup.id())
+                        && (copiedByOthers.contains(backup.id()) || !errands.mustWait(backup)));
+    }
+
+    private void forget(String id) {
+        transfers.remove(id);
+        copiedByOthers.remove(id);
     }
 
     private Transfer transferOf(BackupSummary backup) {
         copy.eraser().eraseIfBarred(List.of(backup.id()));
         return new Transfer(
-                source, copy, source.inventory().manifests().open(backup), executor, size -> bytesCopied += size);
+                source,
+                copy,
+                source.inventory().manifests().open(backup),
+                Span.ALL,
+                executor,
+                size -> bytesCopied += size);
     }
 
     /** A backup is unlisted before its files go, so one that is still listed was not folded or pruned. */
     private void onFailure(BackupSummary backup, ArchiveException failure, long now) {
+        if (!failure.mayPass()) {
+            forget(backup.id());
+        }
         if (source.inventory().snapshot(Scope.since(backup.asOf())).lists(backup.id())) {
             setbacks.put(backup.id(), new Setback(failure, now));
         }
@@ -326,7 +381,7 @@ public final class Copier {
             whyNotDeleted = deleting ? whyNotDeleted : null;
         } catch (ArchiveException failure) {
             deleting = false;
-            whyNotDeleted = "could not delete the copy's old backups: " + failure.getMessage();
+            whyNotDeleted = failure.getMessage();
         }
     }
 

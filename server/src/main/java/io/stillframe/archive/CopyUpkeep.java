@@ -1,6 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Parallel;
@@ -11,10 +13,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,30 +32,64 @@ final class CopyUpkeep {
 
     private static final int PARTS_AT_ONCE = 4;
 
+    /** So long a backup that could not be read back is left alone, since each try may read terabytes. */
+    private static final Duration RETRY_AFTER = Duration.ofHours(1);
+
+    private record Obstacle(String why, long until) {}
+
     private record Reading(String id, ReadBack backup, Queue<Span> spans, List<ReadBack.Part> parts) {}
 
     private final Archive copy;
     private final Executor executor;
     private final Set<String> readBack = new HashSet<>();
+    private final CopyErrands errands;
+    private final Map<String, Obstacle> obstacles = new TreeMap<>();
     private @Nullable Reading reading;
     private long foldedBy;
 
-    CopyUpkeep(Archive copy, Executor executor) {
+    CopyUpkeep(Archive copy, Executor executor, CopyErrands errands) {
+        this.errands = errands;
         this.copy = copy;
         this.executor = executor;
     }
 
-    /** A transfer has just read this one back. */
-    void onReadBack(String id) {
-        readBack.add(id);
+    /** Somebody has just read this one back, or failed to. */
+    void onReadBack(String id, @Nullable ArchiveException failure, long now) {
+        if (failure == null) {
+            readBack.add(id);
+            obstacles.remove(id);
+        } else {
+            String why = "backup " + id + " could not be read back: " + failure.getMessage();
+            obstacles.put(
+                    id,
+                    failure.mayPass()
+                            ? new Obstacle(why, now + FOLD_DELAY.toNanos())
+                            : new Obstacle(
+                                    why + ". After `backup verify` on the copy, it is mended",
+                                    now + RETRY_AFTER.toNanos()));
+        }
     }
 
-    /** Goes on for about this many bytes. False once nothing is left to delete. */
+    /** Why something stays that should go. */
+    Stream<String> obstacles() {
+        return obstacles.values().stream().map(Obstacle::why);
+    }
+
+    void keepOnly(Set<String> listed) {
+        readBack.retainAll(listed);
+        obstacles.keySet().retainAll(listed);
+    }
+
+    /** Goes on for about this many bytes. False once nothing is left that it can do now. */
     boolean advance(Retention retention, long bytes, Consumer<List<String>> announce) {
         Reading present = reading;
         if (present != null) {
             reading = null;
-            ReadBack.require(present.id(), () -> read(present, bytes));
+            try {
+                read(present, bytes, retention.now());
+            } catch (ArchiveException failure) {
+                onReadBack(present.id(), failure, retention.now());
+            }
             return true;
         }
         Evidence evidence = new Evidence(readBack);
@@ -62,12 +101,24 @@ final class CopyUpkeep {
         }
         if (evidence.wanted().isEmpty()) {
             readBack.clear();
+            obstacles.clear();
             return false;
         }
-        String id = evidence.wanted().getFirst();
-        ReadBack backup = copy.deletions().readBack(id);
-        reading = new Reading(id, backup, new ArrayDeque<>(backup.spans(Key.EMPTY, 1)), new ArrayList<>());
-        return true;
+        for (String id : evidence.wanted()) {
+            Obstacle obstacle = obstacles.get(id);
+            if (obstacle != null && retention.now() < obstacle.until()) {
+                continue;
+            }
+            BackupSummary summary = copy.listed(id);
+            if (errands.isForOthers(summary)) {
+                errands.readBack(summary, copy);
+            } else {
+                ReadBack backup = copy.deletions().readBack(id);
+                reading = new Reading(id, backup, new ArrayDeque<>(backup.spans(Key.EMPTY, 1)), new ArrayList<>());
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Deletes the files of the backups that the source let go before they were complete here. */
@@ -99,7 +150,7 @@ final class CopyUpkeep {
         });
     }
 
-    private void read(Reading present, long bytes) {
+    private void read(Reading present, long bytes, long now) {
         List<ReadBack.Part> parts = present.parts();
         while (parts.size() < PARTS_AT_ONCE && !present.spans().isEmpty()) {
             parts.add(present.backup().part(present.spans().remove()));
@@ -109,7 +160,7 @@ final class CopyUpkeep {
         checks.awaitAll();
         parts.removeIf(ReadBack.Part::isDone);
         if (parts.isEmpty() && present.spans().isEmpty()) {
-            readBack.add(present.id());
+            onReadBack(present.id(), null, now);
         } else {
             reading = present;
         }

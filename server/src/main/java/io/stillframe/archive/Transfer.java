@@ -28,13 +28,14 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies one backup's files, some at a time, and reads each piece back from the copy as a restore would. A file that is
- * there already is only read back, so a new transfer goes on where a killed one was. One thread at a time may use it.
+ * Copies the files of one span of a backup, some at a time, and reads each piece back from the copy as a restore would. A file
+ * that is there already is only read back, so a new transfer goes on where a killed one was. One thread at a time may use it.
  */
-final class Transfer {
+public final class Transfer {
     private final Archive source;
     private final Archive copy;
     private final Manifest backup;
+    private final Span span;
     private final Executor executor;
     private final LongConsumer onCopied;
     private final Set<String> stored = new HashSet<>();
@@ -42,36 +43,42 @@ final class Transfer {
     private @Nullable PieceIndex catalog;
 
     /** The pieces that end before this key have been read back. */
-    private Key checkedTo = Key.EMPTY;
+    private Key checkedTo;
 
     private boolean done;
 
     /** @param onCopied is given the size of each file that has been written */
-    Transfer(Archive source, Archive copy, Manifest backup, Executor executor, LongConsumer onCopied) {
+    Transfer(Archive source, Archive copy, Manifest backup, Span span, Executor executor, LongConsumer onCopied) {
         this.source = source;
         this.copy = copy;
         this.backup = backup;
+        this.span = span;
         this.executor = executor;
         this.onCopied = onCopied;
-        String folder = Layout.folderOf(backup.id());
-        copy.destination().list(folder).forEach(name -> stored.add(folder + "/" + name));
+        checkedTo = span.start();
+    }
+
+    /** For one span of a copier's {@linkplain Copier.Errand errand}. It holds one file at a time. */
+    public static Transfer of(Archive source, Archive copy, String id, Span span) {
+        CopyIdentity.requireCopy(copy.inventory().log().identity());
+        return new Transfer(source, copy, source.manifest(id), span, Runnable::run, _ -> {});
     }
 
     Manifest backup() {
         return backup;
     }
 
-    boolean isDone() {
+    public boolean isDone() {
         return done;
     }
 
     /**
-     * Does about this many stored bytes, and says how many. It may be called again after a failure. One that cannot pass
-     * means that the source's backup is damaged or gone.
+     * Does about this many stored bytes, and says how many. It may be called again after a failure that may pass. Any other
+     * means, as a rule, that the source's backup is damaged or gone, and then no span counts as done.
      */
-    long advance(long bytesWanted) {
+    public long advance(long bytesWanted) {
         PieceIndex pieces =
-                catalog != null ? catalog : new PieceIndex(filesIn(source), backup, Span.ALL.withStart(checkedTo));
+                catalog != null ? catalog : new PieceIndex(filesIn(source), backup, span.withStart(checkedTo));
         catalog = null;
         List<Piece> batch = new ArrayList<>();
         Set<String> files = new HashSet<>();
@@ -88,35 +95,39 @@ final class Transfer {
         } while (piece != null && bytes < bytesWanted);
         store(batch.stream().map(Transfer::sectionOf).toList());
         readBack(batch);
+        done = piece == null;
         if (piece != null) {
-            checkedTo = piece.start().key();
+            checkedTo = piece.start().key().isBefore(checkedTo)
+                    ? checkedTo
+                    : piece.start().key();
             catalog = pieces;
-        } else {
-            store(List.of(backup.catalog()));
-            if (!passes(this::checkCatalog)) {
-                replace(backup.catalog(), this::checkCatalog);
-            }
-            done = true;
         }
-        return bytes + (done ? backup.catalog().storedBytes() : 0);
+        return bytes;
+    }
+
+    /** Once every span is done. */
+    void copyCatalog() {
+        store(List.of(backup.catalog()));
+        if (!passes(this::checkCatalog)) {
+            replace(backup.catalog(), this::checkCatalog);
+        }
     }
 
     /** It replaces none, since another copier may have read that one back. */
     private void store(List<Section> sections) {
-        Set<String> begun = new HashSet<>();
-        Parallel<Section> uploads = new Parallel<>(executor, section -> {
-            stored.add(section.file());
-            onCopied.accept(section.fileBytes());
-        });
+        Destination place = copy.destination();
+        Set<String> files = new HashSet<>();
+        Parallel<Long> uploads = new Parallel<>(executor, onCopied::accept);
         for (Section section : sections) {
-            if (!stored.contains(section.file()) && begun.add(section.file())) {
-                uploads.submit(() -> {
-                    copy.destination().putIfAbsent(section.file(), download(section), Layout.LOG);
-                    return section;
-                });
+            if (!stored.contains(section.file()) && files.add(section.file())) {
+                uploads.submit(() -> place.read(section.file(), 0, 1) == null
+                                && place.putIfAbsent(section.file(), download(section), Layout.LOG)
+                        ? section.fileBytes()
+                        : 0);
             }
         }
         uploads.awaitAll();
+        stored.addAll(files);
     }
 
     private void readBack(List<Piece> batch) {
@@ -140,9 +151,7 @@ final class Transfer {
             check.accept(source);
         } catch (ArchiveException failure) {
             if (!failure.mayPass() && copy.inventory().manifests().findUnexpected(backup.id()) == null) {
-                stored.remove(section.file());
-                // Other pieces of it may have been read back.
-                checkedTo = Key.EMPTY;
+
                 place.deleteIfAllowed(List.of(section.file()));
             }
             throw failure;
@@ -154,11 +163,8 @@ final class Transfer {
             onCopied.accept(content.length);
         }
         if (!passes(check)) {
-            checkedTo = Key.EMPTY;
-            throw new ArchiveException(
-                    section.file() + " does not arrive in the copy as it is in the source. Check both stores",
-                    true,
-                    null);
+            throw ArchiveException.refused(
+                    section.file() + " does not arrive in the copy as it is in the source. Check both stores");
         }
     }
 

@@ -77,5 +77,6 @@ final class ConsoleCalls {
             @Nullable Double lagSeconds,
             @JsonInclude(JsonInclude.Include.NON_NULL) ScheduleCalls.@Nullable Merging merge,
             double overdueSeconds,
+            double copyLagSeconds,
             int warnings) {}
 }

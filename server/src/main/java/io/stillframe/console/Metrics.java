@@ -169,6 +169,11 @@ final class Metrics {
                 "cluster_schedule_unproved_seconds",
                 "Age of the oldest span in which a schedule's merged fulls are unproved",
                 "schedule");
+        Gauge copyLag = gauge(
+                registry,
+                "cluster_schedule_copy_lag_seconds",
+                "How far a schedule's copy is behind its collection",
+                "schedule");
         Gauge workers = gauge(registry, "cluster_schedule_workers", "A schedule's live backup workers", "schedule");
         for (ConsoleCalls.ScheduleFigures schedule : figures.schedules()) {
             String id = Long.toString(schedule.schedule());
@@ -176,6 +181,7 @@ final class Metrics {
             ScheduleCalls.Merging merge = schedule.merge();
             unproved.labelValues(id).set(merge == null ? 0 : Objects.requireNonNullElse(merge.unprovedSeconds(), 0.0));
             workers.labelValues(id).set(merge == null ? 0 : merge.workers());
+            copyLag.labelValues(id).set(schedule.copyLagSeconds());
             overdue.labelValues(id).set(schedule.overdueSeconds());
             warnings.labelValues(id).set(schedule.warnings());
             missed.labelValues(id).set(schedule.missed() ? 1 : 0);

@@ -185,6 +185,7 @@ final class Observer {
                 awaitsFirst ? (Double) schedule.overdueSeconds() : schedule.lagSeconds(),
                 schedule.merge(),
                 schedule.overdueSeconds(),
+                schedule.copy() == null ? 0 : schedule.copy().lagSeconds(),
                 schedule.warnings().size());
     }
 

@@ -21,6 +21,8 @@ public enum Feature {
 
     KEY_COMMANDS(Release.V0_8_0, "taking a job's key from --key-command"),
 
+    SCHEDULED_COPIES(Release.V0_8_0, "keeping a second copy on a schedule"),
+
     SCHEDULE_POLICY(Release.V0_8_0, "keeping daily, weekly, monthly or yearly fulls");
 
     private final int release;

@@ -98,6 +98,7 @@ function drawBackups(backups) {
     Keeps: keeps,
     "Last success": (schedule) => time(schedule.last_success),
     Lag: (schedule) => (schedule.lag_seconds == null ? null : duration(schedule.lag_seconds)),
+    Copy: ({ copy }) => copy && `${copy.uri}: ${copy.trouble ?? `${duration(copy.lag_seconds)} behind`}`,
     Missed: (schedule) => schedule.missed,
   }));
 }

@@ -372,15 +372,11 @@ class CopierTest {
     }
 
     private Copier.Progress copy(CopyRetention retention) {
-        Copier copier = begin(retention);
-        long bytes = catchUp(copier).bytes();
-        copier.tidySoon();
-        Copier.Progress end = catchUp(copier);
-        return new Copier.Progress(end.asOf(), end.sourceAsOf(), List.of(), bytes, false, end.problems());
+        return catchUp(begin(retention));
     }
 
     private Copier begin(CopyRetention retention) {
-        Copier copier = new Copier(source(), inCopy(), retention);
+        Copier copier = new Copier(source(), inCopy(), retention, 0);
         copier.begin(random);
         return copier;
     }
@@ -391,7 +387,8 @@ class CopierTest {
             Copier.Progress last = step(copier, 2_000);
             bytes += last.bytes();
             if (!last.more()) {
-                return new Copier.Progress(last.asOf(), last.sourceAsOf(), List.of(), bytes, false, last.problems());
+                return new Copier.Progress(
+                        last.asOf(), last.lacking(), List.of(), bytes, false, last.problems(), List.of());
             }
         }
         throw new AssertionError("it never ends");

@@ -8,10 +8,11 @@ import java.util.Objects;
  * To add one, add a field here, whose absence means its default, and a line to the command line's {@code ScheduleOption}.
  * It is then stored, altered, listed and inherited with the rest.
  */
-public record Policy(Tiers tiers) {
-    public static final Policy NONE = new Policy(Tiers.NONE);
+public record Policy(Tiers tiers, CopyOptions copy) {
+    public static final Policy NONE = new Policy(Tiers.NONE, CopyOptions.NONE);
 
     public Policy {
         tiers = Objects.requireNonNullElse(tiers, Tiers.NONE);
+        copy = Objects.requireNonNullElse(copy, CopyOptions.NONE);
     }
 }

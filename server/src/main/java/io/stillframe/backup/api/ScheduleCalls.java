@@ -163,11 +163,29 @@ public final class ScheduleCalls {
             double overdueSeconds,
             @Nullable String keyId,
             @Nullable ScheduleOptions options,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            CopyInfo copy,
+
             List<String> warnings) {
         public ScheduleInfo {
             warnings = Objects.requireNonNullElse(warnings, List.of());
         }
     }
+
+    /**
+     * A schedule's second collection.
+     *
+     * @param asOf its newest moment; 0 if it has none, or this coordinator has yet to read it
+     * @param lagSeconds how far it is behind the schedule's own collection
+     * @param lacking how many backups it has yet to get
+     */
+    public record CopyInfo(
+            String uri,
+            @Timestamp long asOf,
+            double lagSeconds,
+            int lacking,
+            @Nullable String trouble) {}
 
     /**
      * What only a schedule with merged fulls has.

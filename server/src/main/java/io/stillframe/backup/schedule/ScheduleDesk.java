@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Tiers;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.backup.api.CopyOptions;
 import io.stillframe.backup.api.Policy;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.AddSchedule;
@@ -43,8 +44,10 @@ final class ScheduleDesk {
     private final ScheduleStore store;
     private final ScheduleView view;
     private final Alterations alterations;
+    private final Copies copies;
 
-    ScheduleDesk(Term term, ScheduleStore store, ScheduleView view, Alterations alterations) {
+    ScheduleDesk(Term term, ScheduleStore store, ScheduleView view, Alterations alterations, Copies copies) {
+        this.copies = copies;
         this.alterations = alterations;
         this.term = term;
         this.store = store;
@@ -76,19 +79,45 @@ final class ScheduleDesk {
         }
         long askedAt = term.time();
         // Better to hear of a wrong destination, owner or key file now than in the night.
-        return claim(location, call.takeOver()).thenApply(claimed -> {
-            Schedule schedule = madeEarlier(call, claimed);
-            if (schedule == null) {
-                Changes changes = store.noteReplaced(term.leader().changes());
-                schedule = Schedule.starting(store.nextId(changes), call.requestId(), askedAt, claimed, call.options());
-                store.put(schedule, changes).commit();
-                store.doubt(schedule.id());
-            }
-            return view.describe(schedule);
-        });
+        return requireNoRival(call, location)
+                .thenCompose(_ -> claim(location, call.takeOver()))
+                .thenCompose(claimed -> beginCopy(claimed, call.options()).thenApply(_ -> claimed))
+                .thenApply(claimed -> {
+                    Schedule schedule = madeEarlier(call, claimed);
+                    if (schedule == null) {
+                        Changes changes = store.noteReplaced(term.leader().changes());
+                        schedule = Schedule.starting(
+                                store.nextId(changes), call.requestId(), askedAt, claimed, call.options());
+                        store.put(schedule, changes).commit();
+                        store.doubt(schedule.id());
+                    }
+                    return view.describe(schedule);
+                });
     }
 
-    /** It visits the collection only for another key file, so the rest can be changed during an outage. */
+    /** Before a take-over, which would end the copying to a place that the schedule is then refused. */
+    private CompletableFuture<?> requireNoRival(AddSchedule call, Location location) {
+        return call.takeOver()
+                ? ask(location, archive -> location.withId(archive.ownership().collectionId()))
+                        .thenAccept(found -> madeEarlier(call, found))
+                : completedFuture(true);
+    }
+
+    private CompletableFuture<Boolean> beginCopy(Location source, ScheduleOptions options) {
+        String uri = options.policy().copy().uri();
+        return uri == null
+                ? completedFuture(true)
+                : Futures.withTimeout(
+                                term.cluster().loop(), copies.begin(source, uri), CHECK_TIMEOUT, "checking " + uri)
+                        .exceptionally(failure -> {
+                            throw new StillframeException(
+                                    ErrorCode.ERR,
+                                    "cannot copy to " + uri + ": "
+                                            + Trouble.of(failure).reason());
+                        });
+    }
+
+    /** It visits a collection only for another key file or a copy, so the rest can be changed during an outage. */
     private CompletableFuture<ScheduleInfo> alter(AlterSchedule call) {
         term.requireTime();
         Schedule schedule = find(call.schedule());
@@ -96,6 +125,11 @@ final class ScheduleDesk {
         String keyFile = schedule.options().with(call.changes()).keyFile();
         boolean keyMoves = !Objects.equals(keyFile, schedule.location().keyFile());
         return (keyMoves ? requireSameKey(schedule.location(), keyFile) : completedFuture(0))
+                .thenCompose(_ -> call.changes().at("/policy/copy/uri").isTextual()
+                        ? beginCopy(
+                                schedule.location().withKeyFile(keyFile),
+                                schedule.options().with(call.changes()))
+                        : completedFuture(true))
                 .thenCompose(_ -> {
                     Schedule before = find(call.schedule());
                     Schedule after = altered(before, call);
@@ -103,6 +137,9 @@ final class ScheduleDesk {
                             before,
                             keyMoves ? after.withLocation(after.location().withKeyFile(keyFile)) : after);
                 })
+                .thenCompose(_ -> call.changes().at("/policy/copy").isObject()
+                        ? copies.startOver(schedule).thenApply(_ -> true)
+                        : completedFuture(true))
                 .thenApply(_ -> view.describe(find(call.schedule())));
     }
 
@@ -131,6 +168,7 @@ final class ScheduleDesk {
 
     private void requireSensible(Schedule schedule, ScheduleOptions before) {
         ScheduleOptions options = schedule.options();
+        requireSensibleCopy(schedule);
         if (!options.policy().equals(Policy.NONE) && !term.cluster().has(Feature.SCHEDULE_POLICY)) {
             throw Feature.SCHEDULE_POLICY.refusal();
         }
@@ -147,11 +185,28 @@ final class ScheduleDesk {
                     "without --keep every backup stays, so keeping " + tiers + " would change nothing."
                             + " Add --keep, the age up to which all backups stay, such as --keep 35d");
         }
-        requireSensibleKeep(options.keepNanos(), schedule.full(), schedule.incremental());
+        requireSensibleKeep("--keep", options.keepNanos(), schedule.full(), schedule.incremental());
+    }
+
+    private void requireSensibleCopy(Schedule schedule) {
+        CopyOptions copy = schedule.policy().copy();
+        if (copy.equals(CopyOptions.NONE)) {
+            return;
+        }
+        if (!term.cluster().has(Feature.SCHEDULED_COPIES)) {
+            throw Feature.SCHEDULED_COPIES.refusal();
+        }
+        if (copy.uri() == null || copy.bytesPerSecondMax() < 0) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    copy.uri() == null ? "the options of a copy need --copy-to" : "--copy-rate cannot be negative");
+        }
+        copy.retention().requireSensible("--copy-keep");
+        requireSensibleKeep("--copy-keep", copy.retention().keepNanos(), schedule.full(), schedule.incremental());
     }
 
     /** So short a time is surely a mistake, such as 6m for six months, and would delete all older backups. */
-    private static void requireSensibleKeep(long keepNanos, Series full, @Nullable Series incremental) {
+    private static void requireSensibleKeep(String option, long keepNanos, Series full, @Nullable Series incremental) {
         if (keepNanos < 0) {
             throw new StillframeException(ErrorCode.ERR, "the time to keep backups for cannot be negative");
         }
@@ -160,7 +215,7 @@ final class ScheduleDesk {
         if (keepNanos > 0 && keepNanos < gapNanos) {
             throw new StillframeException(
                     ErrorCode.ERR,
-                    "--keep is " + TimeUnit.NANOSECONDS.toSeconds(keepNanos) + " s, which is less than the "
+                    option + " is " + TimeUnit.NANOSECONDS.toSeconds(keepNanos) + " s, which is less than the "
                             + TimeUnit.NANOSECONDS.toSeconds(gapNanos) + " s between two backups."
                             + " Give at least that. Note that 'm' means minutes: six months is 183d");
         }

@@ -23,9 +23,11 @@ final class ScheduleView {
     private final MergingSchedules merging;
     private final Surveys surveys;
     private final Lapses lapses;
+    private final Copies copies;
 
     ScheduleView(
             Lapses lapses,
+            Copies copies,
             Coordinator coordinator,
             ScheduleStore store,
             Pruning pruning,
@@ -36,6 +38,7 @@ final class ScheduleView {
         this.merging = merging;
         this.continuous = continuous;
         this.lapses = lapses;
+        this.copies = copies;
         this.coordinator = coordinator;
         this.store = store;
         this.pruning = pruning;
@@ -66,6 +69,7 @@ final class ScheduleView {
                 lapses.overdueSeconds(schedule),
                 surveys.keyId(schedule),
                 schedule.options(),
+                copies.describe(schedule),
                 warnings(schedule));
     }
 
@@ -111,6 +115,7 @@ final class ScheduleView {
         surveys.warning(schedule).ifPresent(warnings::add);
         warnings.addAll(continuous.warnings(schedule));
         warnings.addAll(merging.warnings(schedule));
+        warnings.addAll(copies.warnings(schedule));
         pruning.troubles(schedule).forEach(trouble -> warnings.add(schedule + " " + trouble));
         surveys.damage(schedule).ifPresent(damage -> warnings.add(schedule + " found that " + damage));
         return warnings.stream().distinct().toList();

@@ -65,8 +65,10 @@ public final class Scheduler {
         Coordinator coordinator = Coordinator.start(term, store, merger);
         Scheduler scheduler = new Scheduler(term, coordinator, store, crews, merger);
         Lapses lapses = new Lapses(term, coordinator, store, scheduler.continuous);
+        Copies copies = new Copies(term, store, scheduler.continuous);
         ScheduleView view = new ScheduleView(
                 lapses,
+                copies,
                 coordinator,
                 scheduler.store,
                 scheduler.pruning,
@@ -83,6 +85,7 @@ public final class Scheduler {
         term.repeatWithTime(TICK, () -> ticking.runFor(store.all()));
         term.repeatWithTime(TICK, scheduler.pruning::forgetDropped);
         term.repeatWithTime(ROUND_TICK, scheduler.continuous::advance);
+        term.repeatWithTime(ROUND_TICK, copies::advance);
         term.repeatWithTime(
                 ROUND_TICK,
                 () -> crews.advance(id -> scheduler.merging.jobOf(id).isPresent()));
@@ -93,7 +96,7 @@ public final class Scheduler {
         term.leader().addWarnings(view::warnings);
         Alterations alterations = new Alterations(
                 term, store, scheduler.held, scheduler.continuous, scheduler.merging, scheduler.pruning, lapses);
-        new ScheduleDesk(term, store, view, alterations).open();
+        new ScheduleDesk(term, store, view, alterations, copies).open();
         Succession.start(term, scheduler::collectionsInUse);
         return new SchedulesInRepair(coordinator, store, scheduler.continuous);
     }

@@ -7,6 +7,7 @@ import io.stillframe.archive.Merges;
 import io.stillframe.archive.ReadBack;
 import io.stillframe.archive.Sample;
 import io.stillframe.archive.SampleCheck;
+import io.stillframe.archive.Transfer;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RangeStarts;
@@ -27,10 +28,12 @@ final class Performer {
     final class Run {
         private final Task task;
         private final RandomGenerator random;
+        private final @Nullable Archive source;
         private @Nullable Steps steps;
         private @Nullable Answer answer;
 
-        private Run(Task task, RandomGenerator random) {
+        private Run(Task task, RandomGenerator random, @Nullable Archive source) {
+            this.source = source;
             this.task = task;
             this.random = random;
         }
@@ -38,7 +41,7 @@ final class Performer {
         /** Works through about this many bytes of keys and values, and says how many. A failure becomes the answer. */
         long advance(long bytesWanted) {
             try {
-                steps = steps != null ? steps : stepsOf(task, random);
+                steps = steps != null ? steps : stepsOf(task, random, source);
                 long bytes = steps.advance().applyAsLong(bytesWanted);
                 answer = steps.answer().get();
                 return bytes;
@@ -73,10 +76,15 @@ final class Performer {
 
     /** It does not block. */
     Run start(Task task, long seed) {
-        return new Run(task, new SplittableRandom(seed));
+        return start(task, seed, null);
     }
 
-    private Steps stepsOf(Task task, RandomGenerator random) {
+    /** The same with the collection that a {@link Task.Copy} reads. */
+    Run start(Task task, long seed, @Nullable Archive source) {
+        return new Run(task, new SplittableRandom(seed), source);
+    }
+
+    private Steps stepsOf(Task task, RandomGenerator random, @Nullable Archive source) {
         return switch (task) {
             case Task.PlanMerge plan ->
                 Steps.ended(planned(archive.merges().beginFor(plan.clusterId(), plan.asOf(), 1, plan.now(), random)));
@@ -94,6 +102,13 @@ final class Performer {
             case Task.ReadBack(String id, Span span) -> {
                 ReadBack.Part part = archive.deletions().readBack(id).part(span);
                 yield new Steps(part::check, () -> part.isDone() ? new Answer.Done(MergeId.isMerged(id)) : null);
+            }
+            case Task.Copy(String _, String id, Span span) -> {
+                if (source == null) {
+                    yield stepsOf(new Task.ReadBack(id, span), random, null);
+                }
+                Transfer transfer = Transfer.of(source, archive, id, span);
+                yield new Steps(transfer::advance, () -> transfer.isDone() ? new Answer.Done() : null);
             }
             case Task.Compare(String clusterId, Sample sample) -> {
                 SampleCheck check = new SampleCheck(archive, clusterId, sample);

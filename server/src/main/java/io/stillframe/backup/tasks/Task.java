@@ -18,5 +18,12 @@ public sealed interface Task {
     /** Reads the sections that hold some of the span, as a restore would. */
     record ReadBack(String backupId, Span span) implements Task {}
 
+    /**
+     * Copies the files that hold some of the span into the task's collection, and reads them back. Only nodes get it.
+     *
+     * @param source the URI to copy from; null only to read back
+     */
+    record Copy(@Nullable String source, String backupId, Span span) implements Task {}
+
     record Compare(String clusterId, Sample sample) implements Task {}
 }

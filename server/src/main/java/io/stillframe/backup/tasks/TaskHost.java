@@ -81,21 +81,30 @@ public final class TaskHost implements AutoCloseable {
         private final Site site;
         private final Reservation room;
         private final CompletableFuture<Performer.Run> run;
+        private final @Nullable OpenCollection source;
         /** The latest, which may outlast its turn. */
         private CompletableFuture<Void> step = completedFuture(null);
 
         private long turnAtNanos;
 
-        Attempt(Site site, Reservation room, Task task, long seed) {
+        Attempt(Site site, Reservation room, Task task, long seed, @Nullable OpenCollection source) {
+            this.source = source;
             this.site = site;
             this.room = room;
-            run = site.collection.call(archive -> new Performer(archive, 0).start(task, seed));
+            run = source == null
+                    ? site.collection.call(archive -> new Performer(archive, 0).start(task, seed))
+                    : source.call(from -> from)
+                            .thenCompose(
+                                    from -> site.collection.call(to -> new Performer(to, 0).start(task, seed, from)));
             site.attempts++;
         }
 
         void end() {
             step.whenComplete((_, _) -> {
                 room.close();
+                if (source != null) {
+                    source.close();
+                }
                 site.attempts--;
                 site.usedLately = true;
             });
@@ -108,6 +117,9 @@ public final class TaskHost implements AutoCloseable {
     private final Flow checking;
     private final MemoryBudget checkingMemory;
     private final MemoryBudget mergingMemory;
+    /** Its own, so that a copy which hangs stops no merge and no pruning. */
+    private final MemoryBudget copyingMemory;
+
     private final Map<Location, Site> sites = new LinkedHashMap<>();
     private final Loop.Timer sweeping;
     private long bytesPerSecondMax = ByteRate.UNLIMITED;
@@ -122,6 +134,7 @@ public final class TaskHost implements AutoCloseable {
         long share = (long) (ofRestores.limitBytes() * SHARE_OF_MEMORY);
         checkingMemory = ofRestores.branch("reading back", share);
         mergingMemory = ofRestores.branch("merging", share);
+        copyingMemory = ofRestores.branch("copying", share);
         sweeping = archives.loop().repeat(TURN, this::sweep);
         cluster.handle(TakeTurn.class, Role.NODE, this::takeTurn);
     }
@@ -143,7 +156,8 @@ public final class TaskHost implements AutoCloseable {
         if (room == null) {
             return Futures.failed(ErrorCode.OVERLOADED, "other work holds the memory for reading backups");
         }
-        Attempt attempt = earlier != null ? earlier : new Attempt(site, room, call.task(), random.nextLong());
+        Attempt attempt =
+                earlier != null ? earlier : new Attempt(site, room, call.task(), random.nextLong(), sourceOf(call));
         attempt.turnAtNanos = archives.loop().nanoTime();
         return attempt.run.thenCompose(run -> afterStep(call, attempt, run)).whenComplete((turn, failure) -> {
             attempt.turnAtNanos = archives.loop().nanoTime();
@@ -155,10 +169,18 @@ public final class TaskHost implements AutoCloseable {
         });
     }
 
+    private @Nullable OpenCollection sourceOf(TakeTurn call) {
+        return call.task() instanceof Task.Copy copy && copy.source() != null
+                ? new OpenCollection(
+                        archives, Location.parse(copy.source(), call.location().keyFile()))
+                : null;
+    }
+
     private @Nullable Reservation reserveFor(Task task) {
         return switch (task) {
             case Task.ReadBack read ->
                 checkingMemory.tryReserve(MergeId.isMerged(read.backupId()) ? BYTES_TO_READ_CHAIN : BYTES_TO_READ_BACK);
+            case Task.Copy _ -> copyingMemory.tryReserve(BYTES_TO_READ_CHAIN);
             case Task.Compare _ -> checkingMemory.tryReserve(BYTES_TO_READ_CHAIN);
             case Task.PlanMerge _, Task.MergeSlice _, Task.CompleteMerge _ ->
                 mergingMemory.tryReserve(BYTES_TO_READ_CHAIN + MergeSlice.FILE_BYTES);
@@ -169,7 +191,8 @@ public final class TaskHost implements AutoCloseable {
         if (run.answer() != null || archives.loop().nanoTime() - attempt.turnAtNanos > TURN.toNanos()) {
             return completedFuture(new Turn(run.answer()));
         }
-        Flow flow = limited(call.task() instanceof Task.MergeSlice ? attempt.site.merging : checking, call.rate());
+        boolean writes = call.task() instanceof Task.MergeSlice || call.task() instanceof Task.Copy;
+        Flow flow = limited(writes ? attempt.site.merging : checking, call.rate());
         Duration delay = flow.delay();
         if (delay.isPositive()) {
             return Futures.delay(archives.loop(), delay.compareTo(Governor.PERIOD) < 0 ? delay : Governor.PERIOD)
