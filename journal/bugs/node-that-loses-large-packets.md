@@ -28,3 +28,7 @@ that share its connection, until they end as `UNKNOWN`. `BadLinksTest.aSmallWrit
 Small writes through the faulty node were as quick with one client for each size, and mostly failed with three.
 
 In the first run above, 2 of the next 1,081 writes had no answer within 2 s. This may be why, but that run does not say which node they went through.
+
+**A second fix.** The node resigned only while a majority of the others were caught up. If a small entry had reached just one follower before the large one stalled both links,
+it never did. A change of timing showed that. Resigning regardless was not enough: the node stood again after 1.9 s and won with the longest log, which stalled the link to one follower for 2 s,
+so that the two never heard of a resignation at the same time. It now resigns if a majority of the others are alive, and stands 2 s later than it otherwise would. A node that is short of CPU does the same.

@@ -14,6 +14,7 @@ three small entries for each range pass a disk's floor, as empty ones do. In a m
 
 **Left.** A range whose majority has turned a logged row away commits nothing after it, like any range that full disks hold up. Letting rows past the floor
 spends the room that flushing and collecting need, and [nodes that did so](../full-disks.md) could not start again.
-That stall is only reasoned. `UndoingTest.alsoIfTheFollowersFillWhileItWrites` was written to show it, and the cancel ended.
+`UndoingTest.alsoIfTheFollowersFillWhileItWrites` shows that stall, and is expected to fail. It first passed by luck: on 0.7.1 it failed with two seeds of ten. Its delay of 600 ms
+probably let the lease lapse, and the next leader lacked the row. With 200 ms and a steady flow of rows, 0.7.1 fails with nine.
 
 **Test.** `RestoreResourcesTest.aReplacementThatCannotFitIsRefusedButAPartThatFitsIsNot`, and `UndoingTest`.

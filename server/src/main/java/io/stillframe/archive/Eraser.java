@@ -81,7 +81,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
                 pins().requireSpared(view.snapshot(), chosen.ids());
             } catch (ArchiveException refusal) {
                 // The pin may have come since the choice, which then gets a second try.
-                if (metPin) {
+                if (metPin || refusal.isRetryable()) {
                     throw refusal;
                 }
                 metPin = true;

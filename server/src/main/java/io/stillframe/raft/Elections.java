@@ -59,6 +59,10 @@ final class Elections {
         standAtNanos = host.nanoTime() + host.random(host.valueOf(FIRST_STAND));
     }
 
+    void delay(Duration time) {
+        standAtNanos += time.toNanos();
+    }
+
     void endCampaign() {
         campaign = null;
     }

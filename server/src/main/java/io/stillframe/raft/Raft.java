@@ -160,6 +160,12 @@ public final class Raft {
         sendToVoters(new Resigned(log.term()));
     }
 
+    /** Resigns, and lets that much more time pass before it stands again. */
+    public void standAside(Duration time) {
+        resign();
+        elections.delay(time);
+    }
+
     /** Sends what proposals and replies since the last call have made due. */
     public void flush() {
         if (leadership != null) {

@@ -17,8 +17,10 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.PageLimits;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.state.FenceToken;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.storage.Store;
@@ -69,18 +71,25 @@ class UndoingTest extends ClusterFixture {
                 .machine();
         Consumer<Duration> delayRows = delay -> cluster.nodes.forEach(node ->
                 simulator.network().setExtraDelay(ofLeader, node.process().machine(), delay.toNanos()));
-        delayRows.accept(Duration.ofMillis(600));
+        delayRows.accept(Duration.ofMillis(200));
         cluster.nodes.stream()
                 .filter(node -> node.id() != leader)
                 .forEach(node -> node.disk.use = new DiskUse(SimDisk.FULL.totalBytes(), 1 << 20));
-        pass(5);
+        // The job's own rows may come from a follower, which stops loading as its disk fills.
+        List<Version> rows = List.of(new Version(TestCluster.key(0), 0, new byte[40_000]));
+        for (int i = 0; i < 100; i++) {
+            cluster.client.send(new Request.Load(FenceToken.ofRound(job.job(), 0), rows));
+            simulator.runFor(Duration.ofMillis(50));
+        }
         delayRows.accept(Duration.ZERO);
 
         cluster.call(new JobCalls.CancelJob(job.job()));
         pass(90);
 
         JobState state = cluster.show(job).state();
-        assertThat(state).as("the job on full disks").isEqualTo(JobState.CANCELLED);
+        KnownIssue.expectedToFail(
+                "the job on full disks",
+                () -> assertThat(state).as("the job on full disks").isEqualTo(JobState.CANCELLED));
         cluster.nodes.forEach(node -> node.disk.use = SimDisk.ROOMY);
         assertThat(cluster.ended(job).state()).isEqualTo(JobState.CANCELLED);
         assertThat(cluster.contents()).hasSize(200).allMatch(row -> row.value().length < 400);

@@ -25,6 +25,9 @@ public final class LeaseShedder {
     /** Until a heartbeat has told the peers of the refusal, a lease may still be on its way here. */
     private static final long NOTICE_NANOS = Duration.ofMillis(200).toNanos();
 
+    /** A resignation may wait that long behind a lost packet. Winning again meanwhile would only stall the next link. */
+    private static final Duration LINK_REOPENED = Duration.ofSeconds(2);
+
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /** In a rolling restart, the node before this one still runs cold code, and would get many leases at once. */
@@ -74,8 +77,8 @@ public final class LeaseShedder {
         int underWay = 0;
         for (Replica replica : replicas.all()) {
             Leadership leadership = replica.raft.leadership();
-            if (leadership != null && tooSlowToHandOver && othersCanElect(replica, leadership)) {
-                replica.raft.resign();
+            if (leadership != null && tooSlowToHandOver && othersCanElect(replica)) {
+                replica.raft.standAside(LINK_REOPENED);
             } else if (leadership != null
                     && underWay < node.valueOf(HANDOVERS_PER_TICK)
                     && (handOver(replica, leadership) || maySoonHaveHeir(replica))) {
@@ -85,10 +88,11 @@ public final class LeaseShedder {
         return underWay;
     }
 
-    private boolean othersCanElect(Replica replica, Leadership leadership) {
+    /** They need not be caught up, and may lag because of this very leader. Some of a majority has all that is committed. */
+    private boolean othersCanElect(Replica replica) {
         return replica.raft.members().voters().stream()
                         .filter(voter -> voter != node.id() && !liveness.refusesLeases(voter))
-                        .filter(voter -> voter != replica.raft.imposedBy() && leadership.isCaughtUp(voter))
+                        .filter(voter -> voter != replica.raft.imposedBy() && liveness.seemsAlive(voter))
                         .count()
                 >= replica.raft.members().majority();
     }
