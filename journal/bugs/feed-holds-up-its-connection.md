@@ -24,3 +24,5 @@ waited for as long as the throttle held the page. Lettuce and ioredis share one 
 
 **Cost.** A command behind a feed waits for one call within its node, and at a feed's first call for `SF.NOW` of the span. A pipeline of a feed and another command gets its page one call later.
 A connection keeps up to 16 pages for a minute, charged as replies.
+
+**The first fix left a hole.** A page was kept only for a call with a cursor, and one for each span. So on a busy connection a consumer that asked with `FROM`, or two of one span, got only empty pages. Pages are now kept by span and position.

@@ -2,14 +2,13 @@ package io.stillframe.gateway;
 
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ReadChanges;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -17,7 +16,7 @@ import java.util.function.Function;
 /**
  * One connection's calls for pages of feeds. A page waits for an export's turn, and replies leave in order, so any command
  * behind it would wait for the export throttle too. Such a command therefore <i>interrupts</i> the call, which answers with an
- * empty page. Its reading goes on, and is kept for the next call with that cursor, or a feed on a busy connection would
+ * empty page. Its reading goes on, and is kept for the next call from that position, or a feed on a busy connection would
  * never get a version. See journal/bugs/feed-holds-up-its-connection.md.
  */
 final class FeedPolls {
@@ -26,20 +25,27 @@ final class FeedPolls {
 
     private final ConnectionMemory memory;
     private final List<Poll> waiting = new ArrayList<>(0);
-    private final SequencedMap<Span, Reading> kept = new LinkedHashMap<>(0);
+    private final SequencedSet<Reading> kept = new LinkedHashSet<>(0);
     private long interruptions;
 
     private static final class Reading {
         final AtomicBoolean abandoned = new AtomicBoolean();
         final CompletableFuture<ChangePage> page;
-        final int limit;
+        final ReadChanges call;
         String cursor = "";
         long bytes;
         int checks;
 
         Reading(Backend backend, ReadChanges call, Duration wait) {
             page = backend.aside(other -> other.changes(call, wait, abandoned::get));
-            limit = call.limit();
+            this.call = call;
+        }
+
+        boolean answers(ReadChanges next) {
+            boolean startsAlike = next.cursor() == null
+                    ? call.cursor() == null && call.from() == next.from()
+                    : cursor.equals(next.cursor());
+            return startsAlike && call.span().equals(next.span()) && call.limit() <= next.limit();
         }
     }
 
@@ -77,19 +83,21 @@ final class FeedPolls {
     long heldBytes() {
         return kept.isEmpty()
                 ? 0
-                : kept.values().stream().mapToLong(reading -> reading.bytes).sum();
+                : kept.stream().mapToLong(reading -> reading.bytes).sum();
     }
 
     /** For each of the connection's checks for stalls. */
     void dropUnclaimed() {
-        kept.values().removeIf(reading -> ++reading.checks > KEPT_FOR_CHECKS);
+        kept.removeIf(reading -> ++reading.checks > KEPT_FOR_CHECKS);
     }
 
     private Reading readingFor(Backend backend, ReadChanges call, Duration wait) {
-        Reading earlier = kept.remove(call.span());
-        return earlier != null && earlier.cursor.equals(call.cursor()) && earlier.limit <= call.limit()
-                ? earlier
-                : new Reading(backend, call, wait);
+        Reading reading = kept.stream()
+                .filter(earlier -> earlier.answers(call))
+                .findFirst()
+                .orElseGet(() -> new Reading(backend, call, wait));
+        kept.remove(reading);
+        return reading;
     }
 
     private void answerEarly(Poll poll) {
@@ -100,29 +108,29 @@ final class FeedPolls {
         Futures.attempt(() -> poll.backend.startOfChanges(poll.call))
                 .thenApply(start -> {
                     if (!poll.answer.isDone()) {
-                        keep(poll.call.span(), poll.reading, start.cursor());
+                        keep(poll.reading, start.cursor());
                     }
                     return start;
                 })
                 .whenComplete(Futures.into(poll.answer));
     }
 
-    private void keep(Span span, Reading reading, String cursor) {
+    private void keep(Reading reading, String cursor) {
         if (reading.cursor.isEmpty()) {
-            reading.page.thenAccept(page -> charge(span, reading, page));
+            reading.page.thenAccept(page -> charge(reading, page));
         }
         reading.cursor = cursor;
-        kept.put(span, reading);
+        kept.add(reading);
         if (kept.size() > KEPT_MAX) {
-            kept.pollFirstEntry();
+            kept.removeFirst();
         }
     }
 
-    private void charge(Span span, Reading reading, ChangePage page) {
+    private void charge(Reading reading, ChangePage page) {
         reading.bytes =
                 page.versions().stream().mapToLong(Version::logicalBytes).sum();
         if (reading.bytes > ConnectionMemory.TINY_BYTES && !memory.hasRoomForReply()) {
-            kept.remove(span, reading);
+            kept.remove(reading);
         }
     }
 }

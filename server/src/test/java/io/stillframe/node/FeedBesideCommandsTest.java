@@ -56,6 +56,18 @@ class FeedBesideCommandsTest {
     }
 
     @Test
+    void feedsOfOneSpanThatAskByTimestampGetTheirPagesToo() {
+        for (int poll = 0; poll < 100; poll++) {
+            redis.accept("SF.CHANGES k l FROM " + start + " LIMIT 1\r\nPING\r\n");
+            cluster.runFor(PROMPTLY);
+            redis.accept("SF.CHANGES k l FROM " + (start + 1) + " LIMIT 1\r\nPING\r\n");
+            cluster.runFor(PROMPTLY);
+        }
+
+        assertThat(replies.toString().lines().filter("k0"::equals).count()).isGreaterThan(1);
+    }
+
+    @Test
     void aFeedWaitsForItsPageIfOnlyFeedsAreBehindIt() {
         redis.accept("SF.CHANGES k l FROM " + start + " LIMIT 1\r\nSF.CHANGES k l FROM " + start + " BLOCK 0\r\n");
         cluster.runFor(Duration.ofSeconds(10));
