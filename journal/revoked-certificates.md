@@ -20,3 +20,5 @@ The check that already closed connections of a removed authority also closes rev
 ## Tried
 
 With Vault 2.0.1 as the authority, and both ECDSA and RSA keys: a `redis-cli` that was incrementing a key lost its connection within five seconds of the new list's arrival, and could not connect again.
+
+A second reader found that `cert revoke` took only the first certificate of each file, and reported success. It now takes all.

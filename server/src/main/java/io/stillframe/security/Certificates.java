@@ -49,7 +49,7 @@ public final class Certificates {
             Revocations before = Revocations.read(directory);
             Set<X509Certificate> more = new LinkedHashSet<>();
             for (Path file : files) {
-                more.add(issuedBy(root, file));
+                more.addAll(issuedBy(root, file));
             }
             more.removeIf(certificate -> before.includeAny(List.of(certificate)));
             // While one authority replaces another, the file has a list from each.
@@ -69,20 +69,25 @@ public final class Certificates {
         }
     }
 
-    private static X509Certificate issuedBy(X509Certificate root, Path file)
+    /** All of the file's but those of authorities, which a chain has too. */
+    private static List<X509Certificate> issuedBy(X509Certificate root, Path file)
             throws IOException, GeneralSecurityException {
-        X509Certificate certificate = Pem.certificates(file).getFirst();
-        if (certificate.getBasicConstraints() >= 0) {
+        List<X509Certificate> certificates = Pem.certificates(file).stream()
+                .filter(certificate -> certificate.getBasicConstraints() < 0)
+                .toList();
+        if (certificates.isEmpty()) {
             throw new StillframeException(
                     ErrorCode.ERR, file + " is an authority's certificate. To stop trusting it, take it out of ca.crt");
         }
         try {
-            certificate.verify(root.getPublicKey());
+            for (X509Certificate certificate : certificates) {
+                certificate.verify(root.getPublicKey());
+            }
         } catch (SignatureException | InvalidKeyException anotherSigned) {
             throw new StillframeException(
                     ErrorCode.ERR, file + " is from another authority than that of ca.key. Revoke it there");
         }
-        return certificate;
+        return certificates;
     }
 
     private static List<Path> create(Path directory, List<Bearer> wanted, List<String> hosts) {

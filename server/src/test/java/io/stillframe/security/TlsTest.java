@@ -178,6 +178,29 @@ class TlsTest {
     }
 
     @Test
+    void everyCertificateInAFileIsRevoked() throws IOException {
+        StringBuilder bundle = new StringBuilder();
+        for (String name : List.of("read.crt", "ca.crt", "write.crt")) {
+            bundle.append(Files.readString(certs.resolve(name)));
+        }
+
+        Certificates.revoke(certs, List.of(Files.writeString(certs.resolve("leaked.pem"), bundle)));
+
+        assertThat(List.of(Role.READ, Role.WRITE, Role.ADMIN))
+                .filteredOn(role -> Tls.load(certs, role).isRevoked())
+                .containsExactly(Role.READ, Role.WRITE);
+    }
+
+    @Test
+    void aListSavedByAWindowsEditorCounts() throws IOException {
+        Path list = Certificates.revoke(certs, List.of(certs.resolve("read.crt")));
+
+        Files.writeString(list, "\uFEFF" + Files.readString(list).replace("\n", "\r\n"));
+
+        assertThat(Tls.load(certs, Role.READ).isRevoked()).isTrue();
+    }
+
+    @Test
     void aListThatIsCutOrForeignTakesNoRevocationBack() throws IOException {
         Tls revoked = Tls.load(certs, Role.ADMIN);
         Path list = Certificates.revoke(certs, List.of(certs.resolve("admin.crt")));
