@@ -25,3 +25,5 @@ withdrawing a node's access in the service takes effect only at its restart. We 
 ## Tried
 
 With Vault 2.0.1 on loopback: a continuous schedule took its key from Vault, and went on after Vault was stopped. The key was in none of the node's files, nor in the collection.
+
+A second reader found that the command line removed `STILLFRAME_KEY_ID` from its command's environment, so the nodes' command could not be used there at all. It now leaves the variable alone until it wants another key.

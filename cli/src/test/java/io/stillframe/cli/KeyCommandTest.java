@@ -50,6 +50,7 @@ class KeyCommandTest {
             assertThat(cli.run("backup", "list", "backups", withSecond, "--key-file=second")
                             .status())
                     .isEqualTo(2);
+            new Launcher(dir, Map.of("STILLFRAME_KEY_ID", second)).json("backup", "verify", "backups", own);
             cli.json("restore", "backups", "--prefix=k", "--into=copy", withSecond);
             assertThat(cli.run("get", "copy").out()).contains("later");
         } finally {

@@ -63,7 +63,9 @@ public record KeyCommand(String text, Duration timeout) {
         ProcessBuilder shell = new ProcessBuilder("/bin/sh", "-c", text)
                 .redirectInput(new File("/dev/null"))
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
-        shell.environment().compute(WANTED_KEY_VARIABLE, (_, _) -> wantedId);
+        if (wantedId != null) {
+            shell.environment().put(WANTED_KEY_VARIABLE, wantedId);
+        }
         try {
             return shell.start();
         } catch (IOException e) {
