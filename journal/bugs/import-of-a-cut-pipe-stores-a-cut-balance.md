@@ -29,3 +29,5 @@ A file that was cut between two rows before the import began still looks whole. 
 **Tests.** `ImportFileTest.aPipeThatEndsInsideALineIsRefused`, and the two after it.
 
 **Cost.** Scripts with a bare pipe get a refusal, which names the remedies.
+
+**The first fix left a hole.** A file that was deleted while it was read, as a failed writer may do, skipped the check for changes. `ImportCommandTest.aFileThatChangesWhileItIsReadIsRefused` has both cases.

@@ -135,11 +135,12 @@ final class ImportCommand extends ClusterAction {
     private SortedRows sort(Path path) throws IOException {
         boolean piped = path.equals(STANDARD_INPUT);
         File source = (piped ? Path.of("/dev/stdin") : path).toFile();
+        boolean isFile = source.isFile();
         long size = source.length();
         long modified = source.lastModified();
         try (InputStream in = piped ? System.in : new FileInputStream(source)) {
-            SortedRows rows = sort(in, !source.isFile(), size);
-            if (source.isFile() && (source.length() != size || source.lastModified() != modified)) {
+            SortedRows rows = sort(in, !isFile, size);
+            if (isFile && (source.length() != size || source.lastModified() != modified)) {
                 rows.close();
                 throw new StillframeException(
                         ErrorCode.ERR, "it changed while it was read. Wait for the program that writes it to end");

@@ -1,6 +1,7 @@
 package io.stillframe.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +9,7 @@ import io.stillframe.client.StillframeClient;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +24,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real commands and nodes. Each test has a prefix of its own. */
 class ImportCommandTest {
@@ -105,6 +111,40 @@ class ImportCommandTest {
                         .get("keys")
                         .asInt())
                 .isEqualTo(1);
+    }
+
+    /** Its writer may go on, or fail and delete what it has written. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @EnabledOnOs(OS.LINUX)
+    void aFileThatChangesWhileItIsReadIsRefused(boolean isDeleted) throws Exception {
+        Path file = Files.write(
+                dir.resolve("changing"),
+                IntStream.rangeClosed(0, 500_000)
+                        .mapToObj(n -> n == 0 ? "key,value" : "changing/" + n + ",1")
+                        .toList());
+        Launcher.Running running = cli.start("import", file);
+        while (running.process().isAlive() && !hasOpened(running.process(), file)) {
+            Thread.sleep(1);
+        }
+
+        if (isDeleted) {
+            Files.delete(file);
+        } else {
+            Files.writeString(file, "changing/more,1\n", StandardOpenOption.APPEND);
+        }
+
+        assertThat(running.await().err()).contains("it changed while it was read");
+    }
+
+    private static boolean hasOpened(Process process, Path file) throws IOException {
+        Path real = file.toRealPath();
+        for (File open : requireNonNullElse(new File("/proc/" + process.pid() + "/fd").listFiles(), new File[0])) {
+            if (open.getCanonicalFile().toPath().equals(real)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Test
