@@ -9,7 +9,7 @@ seven times and checked files that it did not have: about 36 requests, 20 times 
 | Ask the nodes for changes every 3 s, and take a round once a minute | Under 50 in the simulator | **Lost.** The commit "Take a round only once a minute while a cluster is idle" has it. No write was saved later than before, but a moment of the last minute could not be restored, and the promise is ten seconds. Nine of `ContinuousTest`'s 23 tests failed, and a lost full went unnoticed for longer |
 | A file that says "nothing has changed up to T" | About 20, reasoned | Every reader would have to know it, and 0.7.1 does not |
 | Cheap empty rounds, folded as usual | About 85, reasoned | Deleting a round in the usual way costs four requests |
-| **Cheap empty rounds that replace each other** | 36 to 49 in each of seven minutes, against a mock of S3 | Chosen. It needs no new format |
+| **Cheap empty rounds that replace each other** | 36 to 49 in each of seven minutes, against a mock of S3 | Chosen. It needs no new format, but [a reader that knows of it](bugs/a-restore-loses-its-empty-round.md) |
 
 An empty round is one listing, to see that the log still ends with its predecessor's entry, and four uploads: catalog, manifest, entry and the entry's copy. The entry's
 number is the fence against a take-over or a deletion, as ever. Anything unusual makes it an ordinary round, which reports or mends that. After ten quiet seconds such rounds come every 8 s, while the

@@ -7,8 +7,8 @@
 **Cause.** A reader needs no hold on a round, since it opens the chain again with whatever has replaced that. It looked only among higher levels. An empty round
 is replaced by a longer one of its own level, and the next higher backup may be an hour away. Merges and repairs reopen their chains in the same way.
 
-**Fix.** Without a wider backup, a reader takes the longest round with the same start.
+**Fix.** Without a wider backup, a reader takes the longest round with the same start. Version 0.7.1 does not, so empty rounds wait for `upgrade finalize`.
 
 Having the deletion respect holds would not do, since a reader of a read-only collection has none.
 
-**Test.** `IdleScheduleTest.aRestoreOutlastsTheRoundThatItChose`.
+**Tests.** `IdleScheduleTest.aRestoreOutlastsTheRoundThatItChose` and `noRoundReplacesOneOfItsOwnLevelUntilTheUpgradeIsFinal`.

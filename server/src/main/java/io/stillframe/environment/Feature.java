@@ -13,6 +13,8 @@ public enum Feature {
 
     EXPIRY_ROUNDS(Release.V0_8_0, "deleting the expired keys of a standby whose time is behind its source's"),
 
+    EMPTY_ROUNDS(Release.V0_8_0, "replacing an idle cluster's round by a longer one of its own level"),
+
     HISTORY_LEDGER(Release.V0_8_0, "the ledger of breaks in history"),
 
     TRANSACTION_NOTES(Release.V0_8_0, "refusing a Redis transaction that a broken connection has cut"),

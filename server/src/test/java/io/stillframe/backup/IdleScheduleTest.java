@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.Verification;
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import io.stillframe.environment.Release;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.UpgradeCalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +118,33 @@ class IdleScheduleTest extends ClusterFixture {
         assertThat(target.contents()).isEqualTo(cluster.contents());
     }
 
+    /** The previous release looks for a deleted round's replacement only among higher levels. */
+    @Test
+    void noRoundReplacesOneOfItsOwnLevelUntilTheUpgradeIsFinal() {
+        MemoryDestination other = new MemoryDestination();
+        for (TestNode node : cluster.nodes) {
+            node.release = Release.PREVIOUS;
+            node.destinations = _ -> other;
+        }
+        cluster = cluster.replace(new Admin.Init());
+        for (TestNode node : cluster.nodes) {
+            node.cutPower();
+            node.release = Release.CURRENT;
+            node.start();
+            pass(5);
+        }
+        cluster.call(
+                new ScheduleCalls.CreateSchedule(1, URI, null, "0 0 29 2 *", null, 0, false, true, Pace.USUAL, false));
+        Archive reader = new Archive(other, null);
+
+        pass(60);
+        assertThat(startsOfRounds(reader)).hasSizeGreaterThan(5).doesNotHaveDuplicates();
+
+        cluster.call(new UpgradeCalls.FinalizeUpgrade());
+        pass(40);
+        assertThat(startsOfRounds(reader)).matches(starts -> Set.copyOf(starts).size() < starts.size());
+    }
+
     @Test
     void aStandbyFollowsEmptyRoundsAlsoAfterAPause() {
         TestCluster standby = anotherCluster("b", 1);
@@ -135,6 +168,12 @@ class IdleScheduleTest extends ClusterFixture {
         pass(100);
 
         assertThat(schedule().warnings()).anyMatch(warning -> warning.contains("unavailable"));
+    }
+
+    private static List<String> startsOfRounds(Archive reader) {
+        return reader.list().stream()
+                .map(backup -> RoundId.levelOf(backup.id()) + " " + backup.from())
+                .toList();
     }
 
     private ScheduleInfo schedule() {

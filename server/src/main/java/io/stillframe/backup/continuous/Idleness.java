@@ -3,6 +3,7 @@ package io.stillframe.backup.continuous;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
+import io.stillframe.environment.Feature;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,6 @@ final class Idleness {
     }
 
     private boolean isIdle() {
-        return quietFrom < quietTo && !sawChanges;
+        return quietFrom < quietTo && !sawChanges && term.cluster().has(Feature.EMPTY_ROUNDS);
     }
 }
