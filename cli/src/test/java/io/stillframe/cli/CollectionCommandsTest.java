@@ -60,6 +60,33 @@ class CollectionCommandsTest {
     }
 
     @Test
+    void aCopyHasWhatItsSourceHasDeleted() {
+        String first = backUp("near");
+        assertThat(cli.json("backup", "copy", "near", "far").get("backups").asInt()).isEqualTo(1);
+        String second = backUp("near");
+        cli.json("backup", "delete", "near", "--id", first);
+
+        JsonNode copied = cli.json("backup", "copy", "near", "far", "--rate", "10MiB");
+
+        JsonNode backups = cli.json("backup", "list", "far").get("backups");
+        assertThat(backups.findValuesAsText("id")).containsExactly(first, second);
+        assertThat(copied.get("as_of")).isEqualTo(backups.get(1).get("as_of"));
+        assertRefused(cli.run("backup", "copy", "far", "far/."), "the source itself");
+        assertRefused(cli.run("backup", "create", "far"), "is a copy");
+    }
+
+    @Test
+    void aScheduleTakesAndDropsACopysOptions() {
+        String options = "--full @yearly --copy-to second --copy-keep 800d --copy-keep-yearly 7 --copy-rate 5MiB";
+        String id = cli.json((Object[]) ("schedule create copied " + options).split(" ")).get("schedule").asText();
+
+        assertThat(cli.run("schedule", "alter", id, "--copy-keep", "900d").out())
+                .contains("/second, at most 5.0 MiB/s", "900d0h, and fulls: 7 yearly");
+        assertThat(cli.run("schedule", "alter", id, "--no-copy-to").out()).doesNotContain("Copy");
+        cli.json("schedule", "drop", id);
+    }
+
+    @Test
     void alterSetsAndRemovesOptionsAndKeepsTheOthers() {
         String id = cli.json(
                         "schedule",
