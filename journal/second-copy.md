@@ -57,3 +57,19 @@ that waited for a full's would lag by as long. Fulls, and the reading back befor
 their own share of memory, since a call to a hung mount never gives either back.
 
 Nothing is stored in the cluster. So a new coordinator reads a half-copied full back from its start, though it sends no file again, and counts the lag from the start of its term.
+
+## What was seen
+
+On a busy machine, from a folder to SeaweedFS, with 100 writes a second:
+
+| Trial | Result |
+|---|---|
+| Killed after 62 of 95 MiB | The copy listed nothing, and the next run sent the other 33 MiB |
+| `--follow` | The copy's newest moment was 1.2 to 2.8 s old. A standby on it lagged by 2.4 to 3.6 s, also after a change of key |
+| `--copy-to`, three nodes | At most 0.3 s behind the first collection, once the first full had arrived |
+| The bucket hangs for 35 s | The schedule's own lag stayed near 2 s |
+
+`CopierTest` stops the copier before each of its writes, fails each call of either store, and has the source prune or a cluster take the copy over at each call. It caught three planted errors:
+no reading back, listing out of chain order, and leaving the notes of lost writes behind.
+
+A first version pruned only once a minute, and a copy of fulls 20 s apart then held twice what it should. It now also prunes after each backup but the shortest rounds.

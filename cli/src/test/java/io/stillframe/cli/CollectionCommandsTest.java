@@ -62,7 +62,8 @@ class CollectionCommandsTest {
     @Test
     void aCopyHasWhatItsSourceHasDeleted() {
         String first = backUp("near");
-        assertThat(cli.json("backup", "copy", "near", "far").get("backups").asInt()).isEqualTo(1);
+        assertThat(cli.json("backup", "copy", "near", "far").get("backups").asInt())
+                .isEqualTo(1);
         String second = backUp("near");
         cli.json("backup", "delete", "near", "--id", first);
 
@@ -78,7 +79,9 @@ class CollectionCommandsTest {
     @Test
     void aScheduleTakesAndDropsACopysOptions() {
         String options = "--full @yearly --copy-to second --copy-keep 800d --copy-keep-yearly 7 --copy-rate 5MiB";
-        String id = cli.json((Object[]) ("schedule create copied " + options).split(" ")).get("schedule").asText();
+        String id = cli.json((Object[]) ("schedule create copied " + options).split(" "))
+                .get("schedule")
+                .asText();
 
         assertThat(cli.run("schedule", "alter", id, "--copy-keep", "900d").out())
                 .contains("/second, at most 5.0 MiB/s", "900d0h, and fulls: 7 yearly");
