@@ -46,6 +46,36 @@ tests:
         exp_samples:
           - { labels: '{alertname="StillframeCopyBehind",severity="page"}', value: 1 }
           - { labels: '{alertname="StillframeScheduleWarns",severity="ticket"}', value: 1 }
+  - name: a drill fails
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_cluster_nodes{job="stillframe"}', values: 3+0x480 }
+      - { series: 'stillframe_cluster_schedule_missed{job="stillframe",schedule="1"}', values: 0+0x480 }
+      - { series: 'stillframe_cluster_drill_failed{job="stillframe",schedule="1"}', values: 0+0x60 1+0x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 50m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 70m
+        exp_samples:
+          - { labels: '{alertname="StillframeDrillFailed",severity="page"}', value: 1 }
+  - name: a first drill never ends
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_cluster_nodes{job="stillframe"}', values: 3+0x480 }
+      - { series: 'stillframe_cluster_schedule_missed{job="stillframe",schedule="1"}', values: 0+0x480 }
+      - { series: 'stillframe_cluster_drill_failed{job="stillframe",schedule="1"}', values: 0+0x480 }
+      - { series: 'stillframe_cluster_drill_last_timestamp_seconds{job="stillframe",schedule="1"}', values: 0+0x480 }
+      - { series: 'stillframe_cluster_drill_due_seconds{job="stillframe",schedule="1"}', values: 0+60x480 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5h
+        exp_samples: []
+      - expr: *firing
+        eval_time: 7h
+        exp_samples:
+          - { labels: '{alertname="StillframeDrillOverdue",severity="ticket"}', value: 1 }
   - name: a continuous schedule falls behind
     interval: 1m
     input_series:

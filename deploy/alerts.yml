@@ -50,6 +50,18 @@ groups:
         annotations:
           summary: "Schedule {{ $labels.schedule }}'s second copy is {{ $value | humanizeDuration }} behind"
           description: "'stillframe schedule list' says why. Without incrementals, set the limit above the time that copying a full takes."
+      - alert: StillframeDrillFailed
+        expr: max by (job, schedule) (stillframe_cluster_drill_failed) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Schedule {{ $labels.schedule }}'s last drill could not restore its backups, or found them wrong"
+          description: "'stillframe schedule list' names the cause. The drill is repeated within an hour."
+      - alert: StillframeDrillOverdue
+        expr: max by (job, schedule) (stillframe_cluster_drill_due_seconds) > 6 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "Schedule {{ $labels.schedule }}'s drill has been due for {{ $value | humanizeDuration }}"
+          description: "'stillframe schedule list' says what it waits for."
       - alert: StillframeContinuousBackupBehind
         expr: max by (job, schedule) (stillframe_cluster_schedule_lag_seconds) > 60
         for: 1m

@@ -14,7 +14,7 @@ the backup, and brings the source's schedules into its nodes.
 | In the command's own process | A kill ends them | Nothing deletes their folder after SIGKILL. A serving node or a worker cannot share its heap with them |
 | **One child process, inside a shell** | The order comes through a pipe, and the child ends when the pipe does. The shell runs `rm -rf` after it, whoever died and how. The command, a worker and a node all start it alike | Three nodes share one heap and one compiler |
 
-Only the first was ever run, by scripts; the second was reasoned. A power cut, or SIGKILL to the shell too, still leaves the folder. So each drill locks a file in its own, and deletes the unlocked folders beside it.
+Only the last was built. A power cut, or SIGKILL to the shell too, still leaves the folder. So each drill locks a file in its own, and deletes the unlocked folders beside it.
 
 The nodes form a blank cluster and run an ordinary restore of keys, not `init --restore`. So the source's schedules, users and settings never arrive, and no rule has to keep them idle.
 The price: a drill decodes that configuration, but does not apply it.
@@ -33,6 +33,18 @@ A moment that the cluster no longer retains is restored all the same. It passes 
 
 A restore goes round a missing file where it can, and a sample may not touch it. A drill therefore first lists the files of the whole chain.
 
+## On a schedule
+
+The metadata leader runs the same `Drill`. Only the restore is a task for the schedule's crew, so a worker still needs no access to the cluster. The leader chooses the spans, and hashes them first.
+Letting the worker choose by its own disk would need no `--drill-sample`, but the cluster could then hash only after the restore, when the history may have gone.
+
+Beside a serving node the restore is one node at nice 19 and idle disk priority, with 256 MiB at 16 MiB/s and a heap of 512 MiB, and is first in line when memory runs out. Its time says nothing, so it gives no
+estimate. Its effect on that node's latency was not measured. It stays in the node's session, since with autogroups Linux weighs sessions equally however nice they are.
+
+A failed drill keeps its spans for the next one. With a new random sample, the retry an hour later would nearly always miss the fault and clear the alert.
+
+A leader that dies cannot call its task off. So a restore stops when nobody has asked about it for a minute, and the next leader begins anew.
+
 ## The estimate
 
 The drill runs as many nodes as there are replicas, so its machine does all the work that a real restore spreads over the cluster. The estimate is the drill's own time, with the loading
@@ -47,6 +59,8 @@ Measured at **1.5 GB**, not at the 20 GB of the target, which the disk did not a
 | Sample of 40% | 10.9 s | 16.8 s |
 | Whole drill | 12.3 s | 12.3 s |
 | `init --restore` into three processes | 17.9 s | |
+
+With one node and 3.2 GB, a third of the data gave 9.5 s, the whole drill 8.8 s, and `init --restore` took 11.9 s.
 
 A tiny sample is still far off: all of it is warm-up. The whole drill was 31% quicker than the real restore. The likely cause is that three processes each compile the same code, which would fade with size; that was not checked.
 Nor was the division by machines.

@@ -70,7 +70,7 @@ final class DrillCommand extends ClusterAction {
                 .orElse(0);
         Long timestamp = asOf == null ? null : timestampOf(asOf);
         try (Archive archive = collection.open()) {
-            DrillReport report = Futures.await(new Drill(new Host(status, archive, trials))
+            DrillReport report = Futures.await(new Drill(new Host(status, archive, trials), null)
                     .run(timestamp, savedThrough, sampleBytes, new SecureRandom().nextLong()));
             if (json || report.restoreSeconds() > 0) {
                 answer(report, () -> describe(report));

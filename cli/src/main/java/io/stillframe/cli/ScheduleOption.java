@@ -65,6 +65,18 @@ record ScheduleOption(
                     Arguments.checked(ScheduleOption::keepNanos),
                     "/keep_nanos",
                     "Delete backups that no restore to the last AGE needs, such as 7d. Default: all, which deletes none."),
+            value(
+                    "drill",
+                    "CRON",
+                    text -> text,
+                    "/policy/drill",
+                    "When to restore a sample and compare it with the cluster. See 'backup drill'."),
+            value(
+                    "drill-sample",
+                    "SIZE",
+                    new Arguments.Size(),
+                    "/policy/drill_sample_bytes",
+                    "How much a drill restores. Default: 16GiB. Without a 'backup worker', at most 256MiB."),
             tier("daily", "days"),
             tier("weekly", "weeks"),
             tier("monthly", "months"),

@@ -3,8 +3,10 @@ package io.stillframe.cli;
 import io.stillframe.archive.CopyRetention;
 import io.stillframe.archive.Tiers;
 import io.stillframe.archive.format.KeySource;
+import io.stillframe.backup.api.DrillReport;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls.CopyInfo;
+import io.stillframe.backup.api.ScheduleCalls.Drilling;
 import io.stillframe.backup.api.ScheduleCalls.Merging;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.api.ScheduleOptions;
@@ -61,8 +63,26 @@ final class ScheduleText {
                             "Oldest unproved span",
                             merge.unprovedSeconds() == null ? null : Text.seconds(merge.unprovedSeconds()));
         }
+        Drilling drill = schedule.drill();
+        if (drill != null) {
+            table.field(
+                            "Drill",
+                            runs(String.valueOf(options.policy().drill()), drill.next())
+                                    + (drill.running() ? ", running" : ""))
+                    .field("Last drill", lastDrill(drill));
+        }
         schedule.warnings().forEach(warning -> table.field("Warning", warning));
         return table.toString();
+    }
+
+    private static String lastDrill(Drilling drill) {
+        DrillReport last = drill.last();
+        if (last == null || !last.passed()) {
+            return last == null ? "none yet" : "failed at " + Text.time(drill.endedAt());
+        }
+        Double estimate = last.estimatedRestoreSeconds();
+        return "passed at " + Text.time(drill.endedAt()) + ", proved " + DrillCommand.share(last)
+                + (estimate == null ? "" : "; a restore takes about " + Text.seconds(estimate));
     }
 
     private static String key(@Nullable String file, @Nullable String id) {

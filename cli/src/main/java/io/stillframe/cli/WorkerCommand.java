@@ -4,9 +4,11 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.KeyChange;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.KeySource;
+import io.stillframe.backup.drill.TrialProcess;
 import io.stillframe.backup.tasks.Answer;
 import io.stillframe.backup.tasks.BackupWorker;
 import io.stillframe.backup.tasks.Task;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,14 +21,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "worker",
         description =
-                "Merge and read back for a schedule with --merge, in place of its nodes, until stopped. Needs no cluster.")
+                "Merge, read back and drill for a schedule with --merge or --drill, in place of its nodes, until stopped. Needs no cluster.")
 final class WorkerCommand extends BackupCommands.OnCollection {
     private static final int EXCHANGES_PER_KEY_CHECK = 5;
     private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(5);
+
+    @Option(names = "--scratch", paramLabel = "DIR", description = DrillCommand.SCRATCH_HELP)
+    Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
     private final MergeThreads threads = MergeThreads.ofThisProcess();
     private final CountDownLatch stopping = new CountDownLatch(1);
@@ -54,6 +60,12 @@ final class WorkerCommand extends BackupCommands.OnCollection {
                             new BackupWorker(
                                     name,
                                     archive,
+                                    TrialProcess.of(
+                                            collection.uri(),
+                                            place == null ? collection.keyFile() : place,
+                                            keys,
+                                            scratch,
+                                            false),
                                     executor,
                                     threads.count(),
                                     threads.readAheadBytes(),
@@ -106,6 +118,8 @@ final class WorkerCommand extends BackupCommands.OnCollection {
         } else if (answer instanceof Answer.Planned plan && plan.slices() > 0) {
             noteNews("Merging " + plan.id() + ": " + plan.slicesLeft().size() + " of " + plan.slices()
                     + " slices are left.");
+        } else if (answer instanceof Answer.Restored restored) {
+            noteNews("Restored " + Text.bytes(restored.result().bytes()) + " for a drill.");
         } else if (task instanceof Task.CompleteMerge merge) {
             noteNews("Merged " + merge.id() + ".");
         }

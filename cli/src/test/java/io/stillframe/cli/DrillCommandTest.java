@@ -110,6 +110,48 @@ class DrillCommandTest {
         assertThat(failureOf("wrong")).contains("they lack key 'lost'");
     }
 
+    @Test
+    void aScheduleDrillsBesideANodeAndThenOnAWorker(@TempDir Path scratch) throws InterruptedException {
+        String id = cli.json(
+                        "schedule",
+                        "create",
+                        "scheduled",
+                        "--key-file=key",
+                        "--full=@yearly",
+                        "--continuous",
+                        "--drill=* * * * * *",
+                        "--drill-sample=2MiB")
+                .get("schedule")
+                .asText();
+        Process worker = null;
+        try {
+            Launcher.eventually("a drill has ended", () -> lastDrill().isObject());
+            assertThat(lastDrill().get("error").isNull()).as("%s", lastDrill()).isTrue();
+            assertThat(lastDrill().get("estimated_restore_seconds").isNull()).isTrue();
+            assertThat(cli.run("schedule", "list").out()).containsPattern("Last drill +passed at");
+
+            worker = cli.start("backup", "worker", "scheduled", "--key-command=cat key", "--scratch", scratch)
+                    .process();
+            Launcher.eventually(
+                    "the worker has drilled",
+                    () -> lastDrill().get("estimated_restore_seconds").isNumber()
+                            || !lastDrill().get("error").isNull());
+            assertThat(lastDrill().get("proved_share").asDouble())
+                    .as("%s", lastDrill())
+                    .isBetween(0.1, 0.5);
+        } finally {
+            cli.json("schedule", "drop", id);
+            if (worker != null) {
+                worker.destroyForcibly();
+            }
+        }
+        Launcher.eventually("nothing is left", () -> scratch.toFile().list().length == 0);
+    }
+
+    private static JsonNode lastDrill() {
+        return cli.json("schedule", "list").at("/schedules/0/drill/last");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aKillLeavesNoDataAndNoProcess(boolean ofTheNodes, @TempDir Path scratch)

@@ -12,6 +12,7 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.continuous.ChangeSurvey;
+import io.stillframe.backup.drill.TrialProcess;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.export.Exporter;
 import io.stillframe.backup.export.SecondOpinions;
@@ -48,6 +49,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -125,7 +127,17 @@ public final class BackupService implements AutoCloseable {
                 environment.memory().budget(Share.RESTORES),
                 environment::newRandom);
         tasks = new TaskHost(
-                cluster, transfers, governor, environment.memory().budget(Share.RESTORES), environment.newRandom());
+                cluster,
+                transfers,
+                governor,
+                environment.memory().budget(Share.RESTORES),
+                location -> TrialProcess.of(
+                        location.uri(),
+                        location.keyFile(),
+                        keySource,
+                        Path.of(System.getProperty("java.io.tmpdir")),
+                        true),
+                environment.newRandom());
         work = new WorkHost(cluster, (kind, assignment) -> newWorker(kind, assignment, ranges));
         SecondReadings.serve(cluster, ranges, admission);
         ChangeSurvey.serve(cluster, ranges);

@@ -1,6 +1,7 @@
 package io.stillframe.console;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.stillframe.backup.api.DrillReport;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
@@ -8,6 +9,7 @@ import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.Call;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a node asks the metadata leader on behalf of browsers and scrapers. */
@@ -70,12 +72,32 @@ final class ConsoleCalls {
 
     record JobCount(String state, long count) {}
 
+    /** Without the report's text, which may name a key. */
+    record DrillFigures(boolean failed, long dueSeconds, long endedAt, double provedShare, double estimatedSeconds) {
+        static @Nullable DrillFigures of(ScheduleCalls.@Nullable Drilling drill) {
+            if (drill == null) {
+                return null;
+            }
+            DrillReport last = drill.last();
+            return new DrillFigures(
+                    last != null && !last.passed(),
+                    drill.dueSeconds(),
+                    drill.endedAt(),
+                    last == null ? 0 : last.provedShare(),
+                    last == null ? 0 : Objects.requireNonNullElse(last.estimatedRestoreSeconds(), 0.0));
+        }
+    }
+
     record ScheduleFigures(
             long schedule,
             long lastSuccess,
             boolean missed,
             @Nullable Double lagSeconds,
             @JsonInclude(JsonInclude.Include.NON_NULL) ScheduleCalls.@Nullable Merging merge,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            DrillFigures drill,
+
             double overdueSeconds,
             double copyLagSeconds,
             int warnings) {}

@@ -18,6 +18,7 @@ import io.stillframe.net.Tls;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +187,32 @@ final class Metrics {
             warnings.labelValues(id).set(schedule.warnings());
             missed.labelValues(id).set(schedule.missed() ? 1 : 0);
             lastSuccess.labelValues(id).set(Unit.nanosToSeconds(schedule.lastSuccess()));
+        }
+        addDrills(registry, figures.schedules());
+    }
+
+    private static void addDrills(PrometheusRegistry registry, List<ConsoleCalls.ScheduleFigures> schedules) {
+        Gauge failed = gauge(registry, "cluster_drill_failed", "Whether a schedule's last drill failed", "schedule");
+        Gauge due = gauge(
+                registry, "cluster_drill_due_seconds", "For how long a drill has been due without ending", "schedule");
+        Gauge ended =
+                gauge(registry, "cluster_drill_last_timestamp_seconds", "When the last drill ended, or 0", "schedule");
+        Gauge proved =
+                gauge(registry, "cluster_drill_proved_ratio", "The share of the backups that it proved", "schedule");
+        Gauge estimate = gauge(
+                registry,
+                "cluster_drill_estimated_restore_seconds",
+                "Its estimate of a whole restore, or 0",
+                "schedule");
+        for (ConsoleCalls.ScheduleFigures schedule : schedules) {
+            ConsoleCalls.DrillFigures drill =
+                    Objects.requireNonNullElse(schedule.drill(), new ConsoleCalls.DrillFigures(false, 0, 0, 0, 0));
+            String id = Long.toString(schedule.schedule());
+            failed.labelValues(id).set(drill.failed() ? 1 : 0);
+            due.labelValues(id).set((double) drill.dueSeconds());
+            ended.labelValues(id).set(Unit.nanosToSeconds(drill.endedAt()));
+            proved.labelValues(id).set(drill.provedShare());
+            estimate.labelValues(id).set(drill.estimatedSeconds());
         }
     }
 

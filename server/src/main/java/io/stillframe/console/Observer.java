@@ -184,6 +184,7 @@ final class Observer {
                 schedule.missed() != null,
                 awaitsFirst ? (Double) schedule.overdueSeconds() : schedule.lagSeconds(),
                 schedule.merge(),
+                ConsoleCalls.DrillFigures.of(schedule.drill()),
                 schedule.overdueSeconds(),
                 schedule.copy() == null ? 0 : schedule.copy().lagSeconds(),
                 schedule.warnings().size());

@@ -78,6 +78,14 @@ function keeps(schedule) {
   return [duration(schedule.keep_seconds), ...tiers.map(([tier, kept]) => `${kept} ${tier}`)].join(", ");
 }
 
+function lastDrill({ drill }) {
+  if (!drill) return null;
+  if (!drill.last) return drill.running ? "running" : "none yet";
+  const { error, proved_share, estimated_restore_seconds: estimate } = drill.last;
+  const found = error ?? `proved ${Number((100 * proved_share).toPrecision(3))}%${estimate == null ? "" : `; a restore takes about ${duration(estimate)}`}`;
+  return element("span", "", error ? badge("failed", "failed") : badge("passed", "complete"), " ", time(drill.ended_at), `: ${found}`);
+}
+
 function drawBackups(backups) {
   fill("jobs", table(backups?.jobs ?? [], backups ? "No jobs yet." : ADMINS_ONLY, {
     Job: (job) => job.job,
@@ -99,6 +107,7 @@ function drawBackups(backups) {
     "Last success": (schedule) => time(schedule.last_success),
     Lag: (schedule) => (schedule.lag_seconds == null ? null : duration(schedule.lag_seconds)),
     Copy: ({ copy }) => copy && `${copy.uri}: ${copy.trouble ?? `${duration(copy.lag_seconds)} behind`}`,
+    "Last drill": lastDrill,
     Missed: (schedule) => schedule.missed,
   }));
 }

@@ -29,6 +29,7 @@ final class SimWorker {
         worker = new BackupWorker(
                 "w" + simulator.random().nextInt(1 << 30),
                 archive,
+                trial -> new SimTrial(archive, trial),
                 step -> after(slowerByNanos + simulator.between(Duration.ZERO, Duration.ofMillis(500)), step),
                 2,
                 0,

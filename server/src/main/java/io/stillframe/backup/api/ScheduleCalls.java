@@ -160,6 +160,9 @@ public final class ScheduleCalls {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Merging merge,
 
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Drilling drill,
+
             double overdueSeconds,
             @Nullable String keyId,
             @Nullable ScheduleOptions options,
@@ -186,6 +189,20 @@ public final class ScheduleCalls {
             double lagSeconds,
             int lacking,
             @Nullable String trouble) {}
+
+    /**
+     * What only a schedule with drills has.
+     *
+     * @param next when one is or was due; 0 while the schedule is paused
+     * @param dueSeconds for how long one has been due without ending
+     * @param endedAt when the last one did, or 0
+     */
+    public record Drilling(
+            @Timestamp long next,
+            boolean running,
+            long dueSeconds,
+            @Timestamp long endedAt,
+            @Nullable DrillReport last) {}
 
     /**
      * What only a schedule with merged fulls has.

@@ -48,8 +48,17 @@ public final class Drill {
     private final Host host;
     private volatile long chosenAsOf;
 
-    public Drill(Host host) {
+    private volatile @Nullable Sampling sampling;
+
+    /** Given an earlier drill's sampling, it restores the same spans. */
+    public Drill(Host host, @Nullable Sampling again) {
         this.host = host;
+        sampling = again;
+    }
+
+    /** Null until it has chosen. */
+    public @Nullable Sampling sampling() {
+        return sampling;
     }
 
     /** That of a complete fingerprint job. */
@@ -85,9 +94,14 @@ public final class Drill {
         if (asOf == null) {
             archive.requireNoneLost(chain, savedThrough);
         }
-        Sampling sampling = Sampling.of(archive, chain, sampleBytes, new SplittableRandom(seed));
+        Sampling again = sampling;
+        // All keys may have become more than the sample since.
+        Sampling chosen = again != null && !again.isWhole()
+                ? again
+                : Sampling.of(archive, chain, sampleBytes, new SplittableRandom(seed));
+        sampling = chosen;
         return new Plan(
-                chain.asOf(), sampling, sampling.isWhole() ? archive.states().recordedFor(chain) : null);
+                chain.asOf(), chosen, chosen.isWhole() ? archive.states().recordedFor(chain) : null);
     }
 
     private CompletableFuture<Witness> witness(Plan plan) {
@@ -113,6 +127,7 @@ public final class Drill {
                 host.clusterId(),
                 plan.asOf(),
                 plan.sampling().spans(),
+                plan.sampling().bytes(),
                 Math.clamp(nodes.size(), 1, REPLICAS),
                 witness.fingerprint());
         double share = plan.sampling().share();

@@ -14,11 +14,10 @@ import java.util.random.RandomGenerator;
  * Spans that are chosen at random. The slices that they come from tile the keyspace, so a key that the backups lack can
  * be chosen as well as any other.
  *
+ * @param bytes about how many a restore of them reads
  * @param share of the bytes that a whole restore reads
  */
-record Sampling(List<Span> spans, double share) {
-    private static final Sampling WHOLE = new Sampling(List.of(Span.ALL), 1);
-
+public record Sampling(List<Span> spans, long bytes, double share) {
     /** Each is a job on both sides. */
     private static final int SPANS = 4;
 
@@ -26,8 +25,9 @@ record Sampling(List<Span> spans, double share) {
     private static final int COARSE_SLICES = 1024;
 
     static Sampling of(Archive archive, Chain chain, long bytes, RandomGenerator random) {
-        if (bytes >= chain.logicalBytes()) {
-            return WHOLE;
+        Sampling whole = new Sampling(List.of(Span.ALL), chain.logicalBytes(), 1);
+        if (bytes >= whole.bytes) {
+            return whole;
         }
         long spanBytes = Math.ceilDiv(bytes, SPANS);
         long coarseBytes = Math.max(spanBytes, chain.logicalBytes() / COARSE_SLICES);
@@ -47,12 +47,13 @@ record Sampling(List<Span> spans, double share) {
                 .map(RestoreSlice::span)
                 .sorted(Comparator.comparing(Span::start))
                 .forEach(span -> Span.append(spans, span));
-        return spans.equals(WHOLE.spans)
-                ? WHOLE
-                : new Sampling(spans, Math.min(1, (double) RestoreSlice.bytesOf(chosen) / RestoreSlice.bytesOf(all)));
+        long chosenBytes = RestoreSlice.bytesOf(chosen);
+        return spans.equals(whole.spans)
+                ? whole
+                : new Sampling(spans, chosenBytes, Math.min(1, (double) chosenBytes / RestoreSlice.bytesOf(all)));
     }
 
     boolean isWhole() {
-        return equals(WHOLE);
+        return spans.equals(List.of(Span.ALL));
     }
 }

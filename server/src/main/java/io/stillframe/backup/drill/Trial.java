@@ -15,8 +15,16 @@ public record Trial(
         String clusterId,
         long asOf,
         List<Span> spans,
+        long bytes,
         int nodes,
         @Nullable Fingerprint expected) {
+    /** The most that a serving node is asked to restore beside its own work. */
+    public static final long NODE_SAMPLE_BYTES = 256 << 20;
+
+    /** A sample is cut at the bounds of blocks and groups, and may come out larger. */
+    public static boolean fitsANode(long bytes) {
+        return bytes <= 2 * NODE_SAMPLE_BYTES;
+    }
 
     /**
      * What a trial restored.

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
-/** Each schedule's {@link Crew}. Only a schedule that merges looks for workers. */
+/** Each schedule's {@link Crew}. Only a schedule that merges or drills looks for workers. */
 final class Crews {
     private final Term term;
     private final ScheduleStore store;
@@ -25,7 +25,7 @@ final class Crews {
     Crew of(Schedule schedule) {
         Crew crew = crews.computeIfAbsent(schedule.id(), _ -> new Crew(term, schedule.location()));
         crew.moveTo(schedule.location());
-        crew.useWorkers(schedule.merges(), crews.values());
+        crew.useWorkers(usesWorkers(schedule), crews.values());
         return crew;
     }
 
@@ -41,11 +41,15 @@ final class Crews {
         return crew;
     }
 
+    private static boolean usesWorkers(Schedule schedule) {
+        return schedule.merges() || schedule.policy().drill() != null;
+    }
+
     void advance(LongPredicate hasMergeJob) {
         // These go first, since the job of a dropped schedule may have an earlier key than the workers.
         for (Schedule schedule : store.all()) {
             Crew crew = of(schedule);
-            if (schedule.merges() && (!schedule.paused() || schedule.lastSuccess() > 0)) {
+            if (usesWorkers(schedule) && (!schedule.paused() || schedule.lastSuccess() > 0)) {
                 crew.exchangeIfDue();
             }
         }

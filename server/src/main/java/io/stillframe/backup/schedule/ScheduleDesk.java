@@ -169,6 +169,7 @@ final class ScheduleDesk {
     private void requireSensible(Schedule schedule, ScheduleOptions before) {
         ScheduleOptions options = schedule.options();
         requireSensibleCopy(schedule);
+        ScheduledDrills.requireSensible(term, options.policy(), before.policy());
         if (!options.policy().equals(Policy.NONE) && !term.cluster().has(Feature.SCHEDULE_POLICY)) {
             throw Feature.SCHEDULE_POLICY.refusal();
         }

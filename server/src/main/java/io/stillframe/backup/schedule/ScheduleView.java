@@ -24,10 +24,12 @@ final class ScheduleView {
     private final Surveys surveys;
     private final Lapses lapses;
     private final Copies copies;
+    private final ScheduledDrills drills;
 
     ScheduleView(
             Lapses lapses,
             Copies copies,
+            ScheduledDrills drills,
             Coordinator coordinator,
             ScheduleStore store,
             Pruning pruning,
@@ -39,6 +41,7 @@ final class ScheduleView {
         this.continuous = continuous;
         this.lapses = lapses;
         this.copies = copies;
+        this.drills = drills;
         this.coordinator = coordinator;
         this.store = store;
         this.pruning = pruning;
@@ -66,6 +69,7 @@ final class ScheduleView {
                 schedule.continuous(),
                 continuous.lagSeconds(schedule),
                 merging.describe(schedule),
+                drills.describe(schedule),
                 lapses.overdueSeconds(schedule),
                 surveys.keyId(schedule),
                 schedule.options(),
@@ -116,6 +120,7 @@ final class ScheduleView {
         warnings.addAll(continuous.warnings(schedule));
         warnings.addAll(merging.warnings(schedule));
         warnings.addAll(copies.warnings(schedule));
+        drills.warnings(schedule).forEach(warning -> warnings.add(schedule + " " + warning));
         pruning.troubles(schedule).forEach(trouble -> warnings.add(schedule + " " + trouble));
         surveys.damage(schedule).ifPresent(damage -> warnings.add(schedule + " found that " + damage));
         return warnings.stream().distinct().toList();

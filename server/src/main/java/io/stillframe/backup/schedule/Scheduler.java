@@ -65,10 +65,12 @@ public final class Scheduler {
         Coordinator coordinator = Coordinator.start(term, store, merger);
         Scheduler scheduler = new Scheduler(term, coordinator, store, crews, merger);
         Lapses lapses = new Lapses(term, coordinator, store, scheduler.continuous);
+        ScheduledDrills drills = new ScheduledDrills(term, coordinator, store, crews, scheduler.continuous);
         Copies copies = new Copies(term, store, scheduler.continuous);
         ScheduleView view = new ScheduleView(
                 lapses,
                 copies,
+                drills,
                 coordinator,
                 scheduler.store,
                 scheduler.pruning,
@@ -90,6 +92,7 @@ public final class Scheduler {
                 ROUND_TICK,
                 () -> crews.advance(id -> scheduler.merging.jobOf(id).isPresent()));
         term.repeatWithTime(TICK, scheduler.merging::advanceAll);
+        term.repeatWithTime(TICK, drills::advance);
         term.leader().reportBackupLag(view::lagSeconds);
         term.leader().reportUnprovedAge(view::unprovedSeconds);
         term.leader().addWarnings(ticking::warnings);

@@ -1,6 +1,7 @@
 package io.stillframe.backup.tasks;
 
 import io.stillframe.archive.SampleCheck;
+import io.stillframe.backup.drill.Trial;
 import io.stillframe.backup.work.Trouble;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ public sealed interface Answer {
             @Nullable String clusterId) implements Answer {}
 
     record Compared(SampleCheck.Verdict verdict) implements Answer {}
+
+    record Restored(Trial.Result result) implements Answer {}
 
     record Failed(Trouble trouble) implements Answer {}
 }

@@ -2,6 +2,7 @@ package io.stillframe.backup.tasks;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.MergeSlice;
+import io.stillframe.backup.drill.Trials;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -48,6 +49,7 @@ public final class BackupWorker {
     public BackupWorker(
             String name,
             Archive archive,
+            Trials trials,
             Executor executor,
             int threads,
             long readAheadBytes,
@@ -60,7 +62,7 @@ public final class BackupWorker {
         this.random = random;
         this.listener = listener;
         mailboxes = Mailboxes.of(archive);
-        performer = new Performer(archive, readAheadBytes);
+        performer = new Performer(archive, readAheadBytes, trials);
     }
 
     /** Reads its orders, and reports if it has tasks or news, or a heartbeat is due. Call it once a {@link #PERIOD}, also after a failure. */

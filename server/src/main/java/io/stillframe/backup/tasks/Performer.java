@@ -11,6 +11,8 @@ import io.stillframe.archive.Transfer;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.backup.drill.Trial;
+import io.stillframe.backup.drill.Trials;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -66,10 +68,12 @@ final class Performer {
 
     private final Archive archive;
     private final long readAheadBytes;
+    private final Trials trials;
     /** So that its slices share one reading of the plan and the manifests. */
     private volatile @Nullable Merge lastMerge;
 
-    Performer(Archive archive, long readAheadBytes) {
+    Performer(Archive archive, long readAheadBytes, Trials trials) {
+        this.trials = trials;
         this.readAheadBytes = readAheadBytes;
         this.archive = archive;
     }
@@ -109,6 +113,14 @@ final class Performer {
                 }
                 Transfer transfer = Transfer.of(source, archive, id, span);
                 yield new Steps(transfer::advance, () -> transfer.isDone() ? new Answer.Done() : null);
+            }
+            case Task.Restore(Trial trial) -> {
+                Trials.Running running = trials.start(trial);
+                yield new Steps(
+                        _ -> 0,
+                        () -> Optional.ofNullable(running.poll())
+                                .map(Answer.Restored::new)
+                                .orElse(null));
             }
             case Task.Compare(String clusterId, Sample sample) -> {
                 SampleCheck check = new SampleCheck(archive, clusterId, sample);

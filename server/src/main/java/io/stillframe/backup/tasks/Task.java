@@ -1,6 +1,7 @@
 package io.stillframe.backup.tasks;
 
 import io.stillframe.archive.Sample;
+import io.stillframe.backup.drill.Trial;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ public sealed interface Task {
      * @param source the URI to copy from; null only to read back
      */
     record Copy(@Nullable String source, String backupId, Span span) implements Task {}
+
+    /** A drill's restore. It takes minutes, in a process of its own. */
+    record Restore(Trial trial) implements Task {}
 
     record Compare(String clusterId, Sample sample) implements Task {}
 }

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.MergeSlice;
 import io.stillframe.archive.format.MergeId;
+import io.stillframe.backup.drill.Trial;
+import io.stillframe.backup.drill.Trials;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Location;
@@ -26,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -87,15 +90,15 @@ public final class TaskHost implements AutoCloseable {
 
         private long turnAtNanos;
 
-        Attempt(Site site, Reservation room, Task task, long seed, @Nullable OpenCollection source) {
+        Attempt(Site site, Reservation room, Task task, Trials trials, long seed, @Nullable OpenCollection source) {
             this.source = source;
             this.site = site;
             this.room = room;
             run = source == null
-                    ? site.collection.call(archive -> new Performer(archive, 0).start(task, seed))
+                    ? site.collection.call(archive -> new Performer(archive, 0, trials).start(task, seed))
                     : source.call(from -> from)
-                            .thenCompose(
-                                    from -> site.collection.call(to -> new Performer(to, 0).start(task, seed, from)));
+                            .thenCompose(from ->
+                                    site.collection.call(to -> new Performer(to, 0, trials).start(task, seed, from)));
             site.attempts++;
         }
 
@@ -113,6 +116,7 @@ public final class TaskHost implements AutoCloseable {
 
     private final Archives archives;
     private final Governor governor;
+    private final Function<Location, Trials> trials;
     private final RandomGenerator random;
     private final Flow checking;
     private final MemoryBudget checkingMemory;
@@ -126,7 +130,13 @@ public final class TaskHost implements AutoCloseable {
     private boolean adaptive;
 
     public TaskHost(
-            Cluster cluster, Archives archives, Governor governor, MemoryBudget ofRestores, RandomGenerator random) {
+            Cluster cluster,
+            Archives archives,
+            Governor governor,
+            MemoryBudget ofRestores,
+            Function<Location, Trials> trials,
+            RandomGenerator random) {
+        this.trials = trials;
         this.archives = archives;
         this.governor = governor;
         this.random = random;
@@ -150,14 +160,20 @@ public final class TaskHost implements AutoCloseable {
     }
 
     private CompletableFuture<Turn> takeTurn(TakeTurn call) {
+        if (call.task() instanceof Task.Restore(Trial trial) && !Trial.fitsANode(trial.bytes())) {
+            return Futures.failed(
+                    ErrorCode.UNAVAILABLE, "the drill's sample is too large for a node, and no worker is left");
+        }
         Site site = sites.computeIfAbsent(call.location(), Site::new);
         Attempt earlier = site.betweenTurns.remove(call.attempt());
         Reservation room = earlier != null ? earlier.room : reserveFor(call.task());
         if (room == null) {
             return Futures.failed(ErrorCode.OVERLOADED, "other work holds the memory for reading backups");
         }
-        Attempt attempt =
-                earlier != null ? earlier : new Attempt(site, room, call.task(), random.nextLong(), sourceOf(call));
+        Attempt attempt = earlier != null
+                ? earlier
+                : new Attempt(
+                        site, room, call.task(), trials.apply(call.location()), random.nextLong(), sourceOf(call));
         attempt.turnAtNanos = archives.loop().nanoTime();
         return attempt.run.thenCompose(run -> afterStep(call, attempt, run)).whenComplete((turn, failure) -> {
             attempt.turnAtNanos = archives.loop().nanoTime();
@@ -181,6 +197,7 @@ public final class TaskHost implements AutoCloseable {
             case Task.ReadBack read ->
                 checkingMemory.tryReserve(MergeId.isMerged(read.backupId()) ? BYTES_TO_READ_CHAIN : BYTES_TO_READ_BACK);
             case Task.Copy _ -> copyingMemory.tryReserve(BYTES_TO_READ_CHAIN);
+            case Task.Restore _ -> checkingMemory.tryReserve(BYTES_TO_READ_BACK);
             case Task.Compare _ -> checkingMemory.tryReserve(BYTES_TO_READ_CHAIN);
             case Task.PlanMerge _, Task.MergeSlice _, Task.CompleteMerge _ ->
                 mergingMemory.tryReserve(BYTES_TO_READ_CHAIN + MergeSlice.FILE_BYTES);

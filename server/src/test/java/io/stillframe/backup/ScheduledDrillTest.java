@@ -1,0 +1,133 @@
+package io.stillframe.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.stillframe.archive.Archive;
+import io.stillframe.backup.api.DrillReport;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.Drilling;
+import io.stillframe.backup.api.ScheduleOptions;
+import io.stillframe.backup.drill.Trial;
+import io.stillframe.backup.tasks.Task;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A schedule's drills, with a worker. Options are JSON, with ' for ". */
+class ScheduledDrillTest extends ClusterFixture {
+    private static final String YEARLY = "'full': '0 0 29 2 *'";
+    private static final String EVERY_10_S = "'*/10 * * * * *'";
+
+    private Archive outside;
+
+    @BeforeEach
+    void load() {
+        outside = new Archive(destination.withoutFaults(), null);
+        cluster.load(200, 2000);
+    }
+
+    @Test
+    void anOmissionIsNamedUntilANewFullMendsIt() {
+        create(YEARLY + ", 'incremental': " + EVERY_10_S + ", 'policy': {'drill': '0 * * * * *'}");
+        new SimWorker(simulator, outside);
+        assertThat(nextReport().provedShare()).isEqualTo(1);
+
+        omit(Key.of("a"));
+        assertThat(nextReport().error()).contains("they lack key 'a'");
+        TestNode coordinator = cluster.coordinator();
+        coordinator.cutPower();
+        coordinator.start();
+        cluster.until(
+                Admin.GetStatus::new,
+                status -> status.warnings().stream().anyMatch(warning -> warning.contains("failed its drill")));
+
+        alter("'full': '30 * * * * *'");
+        pass(60);
+        assertThat(nextReport().error()).isNull();
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("drill"));
+    }
+
+    @Test
+    void samplesFindAnOmissionAndThenStayOnIt() {
+        create(YEARLY + ", 'incremental': " + EVERY_10_S + ", 'policy': {'drill': " + EVERY_10_S
+                + ", 'drill_sample_bytes': 100000}");
+        SimWorker worker = new SimWorker(simulator, outside);
+        assertThat(nextReport().provedShare()).isStrictlyBetween(0.0, 1.0);
+
+        omit(Key.of("a"));
+        for (int drills = 0; nextReport().passed(); drills++) {
+            assertThat(drills).isLessThan(50);
+        }
+        for (int drills = 0; drills < 5; drills++) {
+            assertThat(nextReport().error()).contains("they lack key 'a'");
+        }
+        List<Trial> trials = worker.done.stream()
+                .filter(Task.Restore.class::isInstance)
+                .map(task -> ((Task.Restore) task).trial())
+                .toList();
+        assertThat(trials.stream().map(Trial::spans).distinct()).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void aDrillThatCannotRunIsOverdueUntilItIsRemoved() {
+        create(YEARLY + ", 'policy': {'drill': " + EVERY_10_S + "}");
+        pass(11 * 60);
+
+        assertThat(drilling().dueSeconds()).isGreaterThan(600);
+        assertThat(cluster.status().warnings())
+                .anyMatch(warning -> warning.contains("overdue drill") && warning.endsWith("the first backup"));
+        alter("'policy': {'drill': null}");
+        assertThat(drilling()).isNull();
+        assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("drill"));
+    }
+
+    @Test
+    void badOptionsAreRefused() {
+        assertThatThrownBy(() -> create(YEARLY + ", 'policy': {'drill': 'often'}"))
+                .hasMessageContaining("cron");
+        assertThatThrownBy(() -> create(YEARLY + ", 'policy': {'drill_sample_bytes': 1}"))
+                .hasMessageContaining("needs --drill");
+    }
+
+    private void omit(Key key) {
+        String clusterId = cluster.status().clusterId();
+        long missed = cluster.await(() -> cluster.client.put(key, new byte[1]));
+        cluster.until(Admin.GetStatus::new, _ -> Omissions.tryPlant(outside, clusterId, missed));
+    }
+
+    private DrillReport nextReport() {
+        long since = cluster.await(cluster.client::now);
+        for (int seconds = 0; drilling().endedAt() <= since; seconds++) {
+            assertThat(seconds).isLessThan(180);
+            simulator.runFor(Duration.ofSeconds(1));
+        }
+        return drilling().last();
+    }
+
+    private Drilling drilling() {
+        return cluster.call(new ScheduleCalls.ListSchedules())
+                .schedules()
+                .getFirst()
+                .drill();
+    }
+
+    private void create(String options) {
+        cluster.call(new ScheduleCalls.AddSchedule(
+                99, TestCluster.URI, false, ScheduleOptions.DEFAULTS.with(parse(options))));
+    }
+
+    private void alter(String changes) {
+        cluster.call(new ScheduleCalls.AlterSchedule(1, parse(changes)));
+    }
+
+    private static ObjectNode parse(String fields) {
+        return Json.fromBytes(("{" + fields.replace('\'', '"') + "}").getBytes(UTF_8), ObjectNode.class);
+    }
+}
