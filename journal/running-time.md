@@ -42,8 +42,9 @@ They need not be durable before history goes: an older look only gives a longer 
 It keeps 64 gaps. Beyond that the shortest is moved up to the next one, which makes no moment older and keeps the sum. Joining two gaps
 with all between them, as unsettled periods do, would have let every election add weeks to a yearly retention.
 
-No format waits for the end of an upgrade. Release 0.7.1 ignores counters that it does not know. Without a saved look, or with a stale one, the leader begins at the
-last time that the look or the GC threshold proves, so a stop on 0.7.1 and a start on this release loses nothing either.
+No format waits for the end of an upgrade. Release 0.7.1 ignores counters that it does not know. Without a saved look the leader begins at the
+time that the GC threshold shows, so a stop on 0.7.1 and a start on this release loses nothing either. A cluster that has gone back to 0.7.1 keeps its last look,
+so at its next upgrade all the time since counts as a gap. That only keeps history and backups longer.
 
 ## Cost
 

@@ -49,7 +49,8 @@ final class RunningClock {
 
     /** Call it several times a second, before anything is collected. */
     void look(long now, Duration retention) {
-        if (now <= seen.now()) {
+        // The time that the threshold shows lies in the future if the retention has just been raised.
+        if (now <= seen.now() && rows.number(SEEN) != 0) {
             return;
         }
         long from = seen.now();
