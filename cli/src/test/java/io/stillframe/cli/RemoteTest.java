@@ -12,14 +12,19 @@ import io.stillframe.meta.Admin;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.RunOnce;
+import io.stillframe.protocol.TakePermit;
 import io.stillframe.rpc.Self;
+import io.stillframe.rpc.server.Directives;
 import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,15 +58,13 @@ class RemoteTest {
         environment.close();
     }
 
-    /** The second answer is what a node of 0.7.0 gives, even for a call that it has passed on. */
-    @ParameterizedTest
-    @CsvSource({"UNKNOWN, lost the connection", "UNAVAILABLE, the metadata group has no leader"})
-    void aJobThatMayHaveStartedIsAskedAfterThroughTheOutageAndNeverDenied(ErrorCode code, String reason) {
+    @Test
+    void aJobThatMayHaveStartedIsAskedAfterThroughTheOutageAndNeverDenied() {
         AtomicInteger attempts = new AtomicInteger();
-        node.onCall(JobCalls.StartFingerprint.class, Role.ADMIN, _ -> {
+        leaderAnswers(JobCalls.StartFingerprint.class, () -> {
             looksUntilServing.set(2);
             return attempts.incrementAndGet() == 1
-                    ? Futures.failed(code, reason)
+                    ? Futures.failed(ErrorCode.UNKNOWN, "lost the connection")
                     : Futures.failed(ErrorCode.NOPERM, "revoked");
         });
 
@@ -72,7 +75,7 @@ class RemoteTest {
 
     @Test
     void aFailureAfterAChangeSaysThatTheChangeStands() {
-        node.onCall(Admin.RemoveNode.class, Role.ADMIN, _ -> completedFuture(new Call.Ok()));
+        leaderAnswers(Admin.RemoveNode.class, () -> completedFuture(RunOnce.Outcome.of(new Call.Ok())));
         remote.call(new Admin.RemoveNode(2));
         looksUntilServing.set(Integer.MAX_VALUE);
 
@@ -99,5 +102,21 @@ class RemoteTest {
         assertThat(status).isOne();
         assertThat(err.toString()).contains("node 3 does not answer");
         assertThat(err.toString().contains("may or may not")).as(err.toString()).isEqualTo(planned);
+    }
+
+    /** The node passes such commands on to a metadata leader, which gives every permit. */
+    private <R, C extends Call<R>> void leaderAnswers(
+            Class<C> kind, Supplier<CompletableFuture<RunOnce.Outcome>> outcomes) {
+        node.onCall(kind, Role.ADMIN, _ -> Futures.failed(ErrorCode.ERR, "this node does not decide"));
+        node.directives().relayBy(new Directives.Relay() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <T> CompletableFuture<T> send(int decider, Call<T> call) {
+                return (CompletableFuture<T>)
+                        (call instanceof TakePermit
+                                ? completedFuture(new TakePermit.Reply(new TakePermit.Permit(1, 0, 0)))
+                                : outcomes.get());
+            }
+        });
     }
 }
