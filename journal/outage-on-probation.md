@@ -74,6 +74,6 @@ The scenario never noticed that price. It now fails if cluster time is ever a se
 
 ## Left
 
-- After a reboot of all machines, an error of under a minute is believed at once.
+- After a reboot of all machines, an error of under a minute is [believed at once](bugs/short-outage-is-believed.md).
 - A node that still runs 0.7.1 believes the wall clocks as before, if it leads the start.
 - Clients of 0.7.1 retry the refusal until their timeout.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
@@ -13,8 +14,10 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +166,35 @@ class OutageOnProbationTest {
 
         assertThat(cluster.get("count")).isEqualTo("1");
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("clock accept"));
+    }
+
+    @Test
+    void norDoesItEndEarlyAfterRebootsOfAll() {
+        cluster.result(cluster.client().put(SESSION, ONE, Duration.ofSeconds(50)));
+
+        rebootWith(Duration.ofSeconds(40));
+
+        boolean mayBeHeld = cluster.result(
+                cluster.client().get(SESSION).handle((lock, refusal) -> refusal != null || lock.isLive()));
+        KnownIssue.expectedToFail(
+                "the lock", () -> assertThat(mayBeHeld).as("the lock").isTrue());
+    }
+
+    @Test
+    void transactionsThatMeetTheJumpAreAppliedWholeAndOnce() {
+        rebootWith(DAYS);
+        List<CompletableFuture<?>> sent = new ArrayList<>();
+        CompletableFuture<?> accepted = cluster.send(cluster.nodes.getFirst(), new Admin.AcceptClocks());
+
+        for (int after = 0; after < 200; after += accepted.isDone() ? 1 : 0) {
+            sent.add(write(new Step.Increment(COUNT, 1), new Step.Increment(YONDER, 1)));
+            cluster.runFor(Duration.ofMillis(1));
+        }
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(sent).allMatch(each -> each.state() == Future.State.SUCCESS);
+        assertThat(List.of(cluster.get("count"), cluster.get("yonder"))).containsOnly(String.valueOf(sent.size()));
+        assertSessionHasExpired();
     }
 
     private void rebootWith(Duration wallError) {
