@@ -7,7 +7,7 @@ import io.stillframe.runtime.Loop;
 import java.util.function.Function;
 
 /** Stands in for a user's certificate: its connections go to a port of their own, where each is taken for that user's. */
-record UserNetwork(ServerNetwork network, String user, boolean connectsAsUser) implements ServerNetwork {
+public record UserNetwork(ServerNetwork network, String user, boolean connectsAsUser) implements ServerNetwork {
     @Override
     public Connection connect(String address, Loop loop, Receiver receiver) {
         return network.connect(connectsAsUser ? usersPortAt(address) : address, loop, receiver);

@@ -51,6 +51,8 @@ public enum Scenario {
     FEED,
     /** A cluster whose every seed has keys that expire. */
     EXPIRY,
+    /** A cluster whose seed draws any features together, and perhaps a second one as its standby. */
+    FREE,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
@@ -146,6 +148,7 @@ public enum Scenario {
             case BANK -> new ClusterScenario(simulator, false, Extra.BANK).run();
             case FEED -> new ClusterScenario(simulator, false, Extra.FEEDS).run();
             case EXPIRY -> new ClusterScenario(simulator, false, Extra.EXPIRY).run();
+            case FREE -> ClusterScenario.free(simulator).run();
             case ZONES -> new ClusterScenario(simulator, true).run();
         }
     }

@@ -56,7 +56,7 @@ final class Caller {
         history = world.history();
 
         machine = simulator.newMachine(name);
-        process = machine.start();
+        process = name.equals(NamedUser.NAME) ? NamedUser.start(machine) : machine.start();
         loop = process.newLoop("client");
         options = ClientOptions.of(world.shape().addresses()).withTimeout(timeout);
         client = new AsyncClient(process, loop, options);

@@ -4,16 +4,17 @@ import io.stillframe.meta.Admin;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.Store;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Forms a cluster, and runs users, backups, restores and range changes through faults. Then heals it, and judges. */
 public final class ClusterScenario {
-    private static final Duration FAULTY_PERIOD = Duration.ofSeconds(20);
-
     private final Simulator simulator;
     private final boolean zoned;
+    private final Duration faultyPeriod;
     private final World world;
     private final List<Host> hosts;
     private final Terminal terminal;
@@ -22,9 +23,19 @@ public final class ClusterScenario {
 
     /** With {@code zoned}, the hosts are spread over zones, and suffer {@link Outages} too. */
     public ClusterScenario(Simulator simulator, boolean zoned, Extra... certain) {
+        this(simulator, zoned, Extra.choose(simulator, List.of(certain)), Duration.ofSeconds(20));
+    }
+
+    /** One whose seed draws any features together. Its faults last longer, since the operator has more to do. */
+    public static ClusterScenario free(Simulator simulator) {
+        return new ClusterScenario(simulator, false, Extra.chooseFreely(simulator), Duration.ofSeconds(35));
+    }
+
+    private ClusterScenario(Simulator simulator, boolean zoned, Set<Extra> extras, Duration faultyPeriod) {
+        this.faultyPeriod = faultyPeriod;
         this.simulator = simulator;
         this.zoned = zoned;
-        world = World.choose(simulator, Extra.choose(simulator, List.of(certain)));
+        world = World.choose(simulator, extras);
         simulator.log(world.shape()::toString);
         List<String> names = world.shape().hosts();
         int zones = zoned ? simulator.pick(List.of(2, 3, 3, 3, 4)) : 0;
@@ -50,12 +61,13 @@ public final class ClusterScenario {
         if (world.shape().retention().toSeconds() < 5 && simulator.chance(0.2)) {
             new DeletionPlot(world, terminal, hosts).play();
         }
-        Optional<Schedules> schedules =
-                simulator.chance(0.5) ? Optional.of(new Schedules(world, terminal, hosts)) : Optional.empty();
+        Optional<Schedules> schedules = world.shape().has(Extra.SCHEDULE) || simulator.chance(0.5)
+                ? Optional.of(new Schedules(world, terminal, hosts))
+                : Optional.empty();
         List<Application> users = Application.startAll(world);
         Nemesis nemesis = new Nemesis(world, terminal, hosts, users);
         Optional<Upgrade> upgrade = world.shape().has(Extra.UPGRADE)
-                ? Optional.of(new Upgrade(world, hosts, terminal, FAULTY_PERIOD))
+                ? Optional.of(new Upgrade(world, hosts, terminal, faultyPeriod))
                 : Optional.empty();
         Optional<Outages> outages = zoned ? Optional.of(new Outages(simulator, terminal, hosts)) : Optional.empty();
         nemesis.beforeEachClockJump(() -> {
@@ -68,9 +80,11 @@ public final class ClusterScenario {
         Prober prober = new Prober(world, hosts);
         Operator operator = new Operator(world, terminal, nemesis);
         WholeCheck wholeCheck = new WholeCheck(world, terminal, hosts);
-        simulator.after(FAULTY_PERIOD.toNanos(), () -> {
+        List<Activity> activities = new ArrayList<>();
+        simulator.after(faultyPeriod.toNanos(), () -> {
             outages.ifPresent(Outages::end);
             nemesis.heal();
+            activities.forEach(Activity::heal);
             wholeCheck.begin();
             reshaper.stop();
             misreader.stop(hosts);
@@ -78,19 +92,32 @@ public final class ClusterScenario {
             users.forEach(Application::stop);
             healed = true;
         });
+        // A start may wait for the network, so the healing is due before any.
+        for (Extra extra : world.shape().extras()) {
+            extra.start(new Activity.Stage(world, terminal, hosts, nemesis.unsound(), operator))
+                    .ifPresent(activity -> {
+                        activities.add(activity);
+                        if (healed) {
+                            activity.heal();
+                        }
+                    });
+        }
         while (!healed) {
-            operator.doSomething();
+            operator.doSomething(
+                    activities.stream().flatMap(each -> each.chores().stream()).toList());
         }
         simulator.await(
                 "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(Application::isIdle));
         wholeCheck.awaitEnd();
         requireService();
+        activities.forEach(Activity::settle);
         if (upgrade.isPresent()) {
             upgrade.get().finish();
             requireService();
         }
         outages.ifPresent(Outages::requireRightTime);
         schedules.ifPresent(Schedules::finish);
+        activities.forEach(Activity::finish);
         operator.finish();
         consumers.forEach(consumer -> consumer.finish(terminal));
         misreader.requireEqualHashes(hosts);

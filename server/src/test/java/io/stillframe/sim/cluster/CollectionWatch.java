@@ -88,6 +88,12 @@ final class CollectionWatch {
         return EncryptionKey.read(Path.of(keyFile)).id().equals(presentKeyId());
     }
 
+    /** In place of {@link #judge}, where the history knows of every restore. */
+    void tellHistory() {
+        restored.forEach(chain -> world.history()
+                .backedUp("The chain through " + chain.id(), chain.state(), Selection.stateAt(chain.moment())));
+    }
+
     void judge(List<Replacement> replacements) {
         for (Restored chain : restored) {
             String what = "The chain through " + chain.id();

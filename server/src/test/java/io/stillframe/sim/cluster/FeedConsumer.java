@@ -115,7 +115,8 @@ final class FeedConsumer {
         simulator.count("feed pages: " + code);
         simulator.log(() -> "FEED of %s at %d: %s".formatted(span, feed.resolved(), Futures.messageOf(failure)));
         if (code == ErrorCode.TOOOLD) {
-            client.now().thenAccept(now -> later(() -> requireTooOld(feed, now)));
+            boolean forRepair = Futures.messageOf(failure).contains("repair");
+            client.now().thenAccept(now -> later(() -> requireTooOld(feed, now, forRepair)));
             begin();
         } else if (Futures.isTransient(failure)) {
             read();
@@ -125,8 +126,12 @@ final class FeedConsumer {
     }
 
     /** A younger feed must have started in the middle of a restore, where reads are refused too. */
-    private void requireTooOld(FeedRecord feed, long now) {
+    private void requireTooOld(FeedRecord feed, long now, boolean forRepair) {
         if (now - feed.resolved() >= world.shape().retention().toNanos()) {
+            return;
+        }
+        if (forRepair && world.history().isBeforeRepair(feed.resolved())) {
+            simulator.count("feeds: ended by a repair");
             return;
         }
         if (feed.resolved() != feed.from() || !span.overlaps(Keyspace.RESTORED)) {

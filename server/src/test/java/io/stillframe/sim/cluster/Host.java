@@ -9,6 +9,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.node.Node;
 import io.stillframe.node.NodeConfig;
 import io.stillframe.node.NodeDisk;
+import io.stillframe.node.UserNetwork;
 import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Loop;
@@ -251,6 +252,9 @@ final class Host implements NodeConfig.Listener {
     private void start() {
         simulator.log(() -> machine + " starts");
         process = machine.start();
+        if (world.shape().has(Extra.NAMED_USER)) {
+            process.wrapNetwork(network -> new UserNetwork(network, NamedUser.NAME, false));
+        }
         startedRelease = isFenced() ? Release.CURRENT : installedRelease;
         if (startedRelease != Release.CURRENT) {
             process.wrapNetwork(network -> new Wiretap(network, address, this::holdsUpgradeBack));

@@ -4,6 +4,7 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Decides which backups and restores to run, and when. */
@@ -24,13 +25,29 @@ final class Operator {
         restores = new Restores(world, terminal, jobs);
     }
 
-    /** Does one thing, at times with another backup running beside it. */
-    void doSomething() {
+    Restores restores() {
+        return restores;
+    }
+
+    boolean hasBackups() {
+        return !backups.complete().isEmpty();
+    }
+
+    long someCoveredTime() {
+        return timeCoveredBy(simulator.pick(backups.complete()));
+    }
+
+    /** Does one of the chores or one thing of its own, at times with another backup running beside it. */
+    void doSomething(List<Runnable> chores) {
         Runnable alongside = simulator.chance(0.25) ? beginBackup() : () -> {};
-        switch (random.nextInt(backups.complete().isEmpty() ? 4 : 6)) {
-            case 0 -> restores.fill();
-            case 1, 2, 3 -> beginBackup().run();
-            default -> restores.restore(timeCoveredBy(simulator.pick(backups.complete())), this::maybeBackUpBeside);
+        if (!chores.isEmpty() && simulator.chance(0.7)) {
+            simulator.pick(chores).run();
+        } else {
+            switch (random.nextInt(hasBackups() ? 6 : 4)) {
+                case 0 -> restores.fill();
+                case 1, 2, 3 -> beginBackup().run();
+                default -> restores.restore(someCoveredTime(), this::maybeBackUpBeside);
+            }
         }
         alongside.run();
         simulator.runFor(Duration.ofMillis(random.nextInt(1000)));
@@ -46,7 +63,7 @@ final class Operator {
     }
 
     /** Backups must complete beside a restore, even a paused one. */
-    private void maybeBackUpBeside(JobInfo restore) {
+    void maybeBackUpBeside(JobInfo restore) {
         while (simulator.chance(0.5)) {
             simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(1), Duration.ofSeconds(1))));
             if (simulator.chance(0.5)) {
@@ -56,7 +73,7 @@ final class Operator {
         }
     }
 
-    private Runnable beginBackup() {
+    Runnable beginBackup() {
         if (!backups.complete().isEmpty() && simulator.chance(0.6)) {
             return backups.begin(true, false, JobCalls.NEWEST);
         }

@@ -84,7 +84,7 @@ final class Prober {
         if (route == null) {
             return;
         }
-        if (route.range().voters().size() < VOTERS_MIN) {
+        if (route.range().voters().size() < VOTERS_MIN && !world.history().isRepairing()) {
             throw new AssertionError("A range has too few voters to survive a lost disk: " + route);
         }
         if (reads && simulator.chance(0.3)) {

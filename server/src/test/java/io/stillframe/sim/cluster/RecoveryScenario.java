@@ -6,16 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
-import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
-import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -166,28 +163,10 @@ public final class RecoveryScenario {
                 .contains(state == JobState.COMPLETE ? after : before);
     }
 
-    /** Empty if the keys are closed. A scan that a fault holds up for longer than the retention is made again. */
     private Optional<Map<Key, String>> tryScan() {
-        try {
-            List<Version> rows = new ArrayList<>();
-            ScanPage page = terminal.await("a scan", client -> client.scan(Span.ALL, Integer.MAX_VALUE));
-            rows.addAll(page.rows());
-            while (page.resume() != null) {
-                ScanPage last = page;
-                page = terminal.await(
-                        "a scan",
-                        client -> client.scan(Span.ALL.withStart(last.resume()), last.timestamp(), Integer.MAX_VALUE));
-                rows.addAll(page.rows());
-            }
-            return Optional.of(
-                    new TreeMap<>(rows.stream().collect(Collectors.toMap(Version::key, RecoveryScenario::describe))));
-        } catch (StillframeException refusal) {
-            return switch (refusal.code()) {
-                case RESTORING -> Optional.empty();
-                case TOOOLD -> tryScan();
-                default -> throw refusal;
-            };
-        }
+        return terminal.scanUnlessClosed()
+                .map(all -> new TreeMap<>(
+                        all.rows().stream().collect(Collectors.toMap(Version::key, RecoveryScenario::describe))));
     }
 
     private static Map<Key, String> contentsOf(List<Version> versions) {

@@ -12,7 +12,6 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
-import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -27,8 +26,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class RepairScenario {
 
     private static final String NEVER = "0 0 29 2 *";
-    private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(3);
 
     /** Whose wall clocks are slow after the loss. */
     public enum SlowClocks {
@@ -54,8 +50,7 @@ public final class RepairScenario {
     private final List<Host> hosts;
     private final Terminal terminal;
     private final Archive archive;
-    private final List<Host> victims = new ArrayList<>();
-    private final List<Integer> lost = new ArrayList<>();
+    private final Disaster disaster;
 
     /** What a standby that takes every backup at once would hold, deletes included. */
     private final SortedMap<Key, Version> standby = new TreeMap<>();
@@ -63,7 +58,6 @@ public final class RepairScenario {
     private final Set<String> followed = new HashSet<>();
     private @Nullable ReturnPlot plot;
     private boolean reshaping = true;
-    private boolean hasSlowClocks;
 
     /** The true time of the loss, if no clock that is left shows it. */
     private long unwitnessedTime;
@@ -78,6 +72,7 @@ public final class RepairScenario {
                 .map(name -> new Host(world, name))
                 .toList();
         terminal = new Terminal(world);
+        disaster = new Disaster(simulator, terminal, hosts);
         archive = new Archive(world.scheduleDestination().withoutFaults(), null);
     }
 
@@ -94,7 +89,7 @@ public final class RepairScenario {
     private void play() {
         form();
         Clerks clerks = new Clerks(world);
-        new Owners(simulator, hosts, lost).watch();
+        new Owners(simulator, hosts, disaster.lost).watch();
         reshape();
         runForUpTo(3);
         boolean scheduled = simulator.chance(0.8);
@@ -113,14 +108,20 @@ public final class RepairScenario {
         long stoppedBy = slowClocks == SlowClocks.SOME_SURVIVORS
                 ? simulator.newMachine("watch").start().wallNanos()
                 : 0;
-        RepairReport report =
-                repair(new RepairRanges(lost, null, null, withoutBackup, false, !apart, false, stoppedBy, false));
+        int lostAtFirst = disaster.lost.size();
+        RepairReport report = disaster.repair(
+                new RepairRanges(disaster.lost, null, null, withoutBackup, false, !apart, false, stoppedBy, false),
+                true);
+        if (disaster.lost.size() > lostAtFirst) {
+            // The further loss may be the returned node, or have the copy that replaced that node's.
+            plot = null;
+        }
         requireService();
         if (apart) {
-            victims.stream().filter(_ -> simulator.chance(0.3)).forEach(this::maybeCrash);
+            disaster.victims.stream().filter(_ -> simulator.chance(0.3)).forEach(disaster::maybeCrash);
             simulator.runFor(Duration.ofSeconds(20));
         }
-        bringBack();
+        disaster.bringBack();
         clerks.stop();
         terminal.call(new Admin.SplitRanges(List.of(Key.of("{z}"))));
         long end = terminal.await("the time", AsyncClient::now);
@@ -161,7 +162,7 @@ public final class RepairScenario {
         terminal.call(new Admin.SetSetting("export.rate", "unlimited"));
         terminal.call(new Admin.SetSetting("replication.check-rate", "256KiB"));
         terminal.call(new Admin.SetSetting("replication.dead-after", simulator.pick(List.of("5s", "2m"))));
-        awaitHealth();
+        disaster.awaitHealth();
         terminal.call(new Admin.SpreadRanges(Clerks.GROUPS.stream()
                 .filter(_ -> simulator.chance(0.6))
                 .map(Key::of)
@@ -221,47 +222,48 @@ public final class RepairScenario {
             pickVictims(count);
         } else {
             List<Integer> holders = plot.leave();
-            hosts.stream().filter(host -> holders.contains(host.nodeId())).forEach(victims::add);
+            hosts.stream().filter(host -> holders.contains(host.nodeId())).forEach(disaster.victims::add);
         }
         if (plot == null && simulator.chance(0.6)) {
-            separate(List.of(simulator.pick(survivors())));
+            separate(List.of(simulator.pick(disaster.survivors())));
             simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(100), Duration.ofSeconds(20))));
         }
         if (simulator.chance(0.1)) {
-            terminal.send(new Admin.DrainNode(simulator.pick(survivors()).nodeId(), false));
+            terminal.send(
+                    new Admin.DrainNode(simulator.pick(disaster.survivors()).nodeId(), false));
         }
         long offSinceNanos = simulator.nowNanos();
         if (mistimed) {
-            survivors().forEach(this::destroy);
+            disaster.survivors().forEach(disaster::destroy);
             runForUpTo(40);
         }
         clerks.burst();
         simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(1), Duration.ofMillis(100))));
         simulator.network().heal();
-        victims.forEach(this::giveUp);
+        disaster.victims.forEach(disaster::giveUp);
         if (apart) {
-            separate(victims);
+            separate(disaster.victims);
         } else {
-            victims.forEach(this::destroy);
+            disaster.victims.forEach(disaster::destroy);
         }
         reshaping = false;
         if (slowClocks == SlowClocks.ALL_ALIKE) {
-            hasSlowClocks = true;
-            unwitnessedTime = victims.stream()
+            disaster.expectSlowClocks();
+            unwitnessedTime = disaster.victims.stream()
                     .mapToLong(host -> host.machine.wallNanos())
                     .max()
                     .orElseThrow();
-            survivors()
+            disaster.survivors()
                     .forEach(host -> host.machine.setWallError(Duration.ofNanos(offSinceNanos - simulator.nowNanos())));
-            survivors().forEach(Host::letStart);
+            disaster.survivors().forEach(Host::letStart);
         } else if (mistimed) {
-            survivors().forEach(this::bootWithAnyClock);
+            disaster.survivors().forEach(this::bootWithAnyClock);
         }
         if (plot != null) {
             plot.comeBack();
         }
         if (simulator.chance(0.3)) {
-            survivors().forEach(this::maybeCrash);
+            disaster.survivors().forEach(disaster::maybeCrash);
         }
         runForUpTo(6);
     }
@@ -269,32 +271,22 @@ public final class RepairScenario {
     private void pickVictims(int count) {
         List<Integer> ofOneRange =
                 simulator.pick(terminal.call(new Admin.ListRanges()).ranges()).replicas();
-        while (victims.size() < count) {
-            List<Host> holders = survivors().stream()
+        while (disaster.victims.size() < count) {
+            List<Host> holders = disaster.survivors().stream()
                     .filter(host -> ofOneRange.contains(host.nodeId()))
                     .toList();
-            victims.add(simulator.pick(holders.isEmpty() || simulator.chance(0.1) ? survivors() : holders));
+            disaster.victims.add(
+                    simulator.pick(holders.isEmpty() || simulator.chance(0.1) ? disaster.survivors() : holders));
         }
     }
 
     private void bootWithAnyClock(Host host) {
         if (simulator.chance(0.8)) {
-            hasSlowClocks = true;
+            disaster.expectSlowClocks();
             host.machine.setWallError(
                     Duration.ofNanos(-simulator.between(Duration.ofSeconds(2), Duration.ofMinutes(10))));
         }
         host.letStart();
-    }
-
-    private void giveUp(Host host) {
-        simulator.log(() -> "LOST " + host.machine + ", node " + host.nodeId());
-        host.expectRemoval();
-        lost.add(host.nodeId());
-    }
-
-    private void destroy(Host host) {
-        host.process().cutPower();
-        host.keepDown();
     }
 
     private void separate(List<Host> side) {
@@ -303,135 +295,6 @@ public final class RepairScenario {
                 simulator.network().block(inside.machine, outside.machine);
                 simulator.network().block(outside.machine, inside.machine);
             });
-        }
-    }
-
-    private List<Host> survivors() {
-        return hosts.stream().filter(host -> !victims.contains(host)).toList();
-    }
-
-    private void maybeCrash(Host host) {
-        switch (simulator.random().nextInt(3)) {
-            case 0 -> host.process().kill();
-            case 1 -> host.process().cutPower();
-            default -> host.process().pause(simulator.between(Duration.ofMillis(50), Duration.ofSeconds(4)));
-        }
-    }
-
-    private RepairReport repair(RepairRanges first) {
-        RepairRanges request = first;
-        int faultsLeft = first.destroyed() ? simulator.pick(List.of(0, 1, 3)) : 0;
-        long deadline = simulator.nowNanos() + REPAIR_PATIENCE.toNanos();
-        String state = "";
-        while (simulator.nowNanos() < deadline) {
-            if (simulator.chance(0.3)) {
-                terminal.sendTo(simulator.pick(survivors()).address, request);
-            }
-            CompletableFuture<RepairReport> answer = terminal.sendTo(simulator.pick(survivors()).address, request);
-            simulator.await("an answer", Terminal.PATIENCE, answer::isDone);
-            state = answer.isCompletedExceptionally()
-                    ? Futures.messageOf(answer.exceptionNow())
-                    : answer.resultNow().toString();
-            simulator.log(("REPAIR " + state)::toString);
-            if (answer.isCompletedExceptionally()) {
-                request = Futures.isTransient(answer.exceptionNow()) ? request : heed(state, request);
-            } else if (answer.resultNow().waitingFor() == null) {
-                return answer.resultNow();
-            } else if (answer.resultNow().waitSeconds() > 0) {
-                simulator.runFor(Duration.ofSeconds(answer.resultNow().waitSeconds() - 1));
-                deadline = simulator.nowNanos() + REPAIR_PATIENCE.toNanos();
-            } else if (faultsLeft > 1 && state.contains("to build") && simulator.chance(0.5)) {
-                faultsLeft = 0;
-                loseAnother();
-            } else if (faultsLeft > 0 && simulator.chance(0.4)) {
-                faultsLeft--;
-                simulator.count("interruptions");
-                Host host = simulator.pick(survivors());
-                simulator.after(
-                        simulator.between(Duration.ofNanos(100_000), Duration.ofMillis(500)), () -> maybeCrash(host));
-            }
-            simulator.runFor(Duration.ofMillis(200));
-        }
-        throw new AssertionError("No progress: the repair stays at " + state);
-    }
-
-    /** The report is in the metadata group, so that must keep its majority. */
-    private void loseAnother() {
-        List<Integer> voters = terminal.call(new Admin.GetStatus()).metaVoters();
-        Host host = simulator.pick(survivors());
-        if (survivors().size() > 3
-                && 2
-                                * voters.stream()
-                                        .filter(voter -> voter != host.nodeId() && !lost.contains(voter))
-                                        .count()
-                        > voters.size()) {
-            simulator.count("losses during a repair");
-            // It may be the returned node, or have the copy that replaced that node's.
-            plot = null;
-            victims.add(host);
-            giveUp(host);
-            destroy(host);
-        }
-    }
-
-    /** Does as a refusal says. */
-    private RepairRanges heed(String refusal, RepairRanges last) {
-        if (hasSlowClocks && refusal.contains("Set the clocks")) {
-            simulator.count("refusals: wrong clocks");
-            survivors().forEach(host -> host.machine.setWallError(Duration.ZERO));
-            if (refusal.contains("clock accept")) {
-                terminal.sendTo(simulator.pick(survivors()).address, new Admin.AcceptClocks());
-            }
-            return last;
-        }
-        String option = Stream.of("pass --destroyed", "pass --accept-empty", "the schedules are unknown")
-                .filter(refusal::contains)
-                .findFirst()
-                .orElseThrow(() -> new AssertionError("The repair was refused for no good reason: " + refusal));
-        simulator.count("refusals: " + option);
-        if (option.contains("destroyed")) {
-            victims.forEach(this::destroy);
-        }
-        assertThat(option.contains("empty") && !last.withoutBackup())
-                .as("whether the backups were overlooked")
-                .isFalse();
-        return new RepairRanges(
-                lost,
-                option.contains("schedules") ? Schedules.URI : last.from(),
-                null,
-                last.withoutBackup(),
-                last.acceptEmpty() || option.contains("empty"),
-                last.destroyed() || option.contains("destroyed"),
-                false,
-                last.stoppedBy(),
-                false);
-    }
-
-    /** The lost nodes start on their old disks. Once they hear of their removal, their machines join with empty ones. */
-    private void bringBack() {
-        runForUpTo(6);
-        simulator.network().heal();
-        victims.forEach(Host::letStart);
-        terminal.call(new Admin.SetSetting("replication.dead-after", "5s"));
-        awaitHealth();
-        if (simulator.chance(0.3)) {
-            hosts.forEach(host -> host.process().kill());
-            awaitHealth();
-        }
-    }
-
-    private void awaitHealth() {
-        long deadline = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
-        while (true) {
-            Admin.Status status = terminal.call(new Admin.GetStatus());
-            if (status.underReplicatedRanges() == 0
-                    && status.nodes().stream().filter(NodeStatus::live).count() == hosts.size()) {
-                return;
-            }
-            assertThat(simulator.nowNanos())
-                    .as("No progress: the time at which it is still %s", status)
-                    .isLessThan(deadline);
-            simulator.runFor(Duration.ofMillis(500));
         }
     }
 

@@ -53,6 +53,7 @@ public final class ReplayScenario {
         settings.put("history.retention", "4h");
         int nodes = simulator.pick(List.of(1, usual.replicas(), usual.replicas(), usual.nodes(), usual.nodes()));
         return new Shape(
+                "m",
                 nodes,
                 Math.min(nodes, usual.replicas()),
                 usual.users(),

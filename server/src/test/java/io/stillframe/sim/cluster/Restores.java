@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Fills, empties and restores the keys that are kept for this, and knows at each moment what they must hold. */
 final class Restores {
@@ -40,27 +41,58 @@ final class Restores {
         overwrite(0.8);
     }
 
-    /** One that does not complete must leave nothing behind. The given action runs while it is unfinished. */
+    void empty() {
+        overwrite(0);
+    }
+
+    /** Leaves most keys as they are, so that a rollback finds some that it need not write. */
+    void changeSome() {
+        overwrite(
+                world.keys().restored.stream()
+                        .filter(_ -> simulator.chance(0.3))
+                        .toList(),
+                0.5);
+    }
+
     void restore(long asOf, Consumer<JobInfo> meanwhile) {
         if (backedUpAt(asOf).isEmpty()) {
             // Such a restore is refused.
             return;
         }
-        overwrite(0);
+        empty();
+        long requestId = simulator.random().nextLong();
+        load(
+                new JobCalls.StartRestore(requestId, Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX),
+                () -> valuesOf(backedUpAt(asOf)),
+                meanwhile);
+    }
+
+    /**
+     * Runs a job that gives the keys the {@code loaded} values. One that does not complete must leave them as they were. The
+     * given action runs while it is unfinished.
+     */
+    void load(JobCalls.Start start, Supplier<Map<Key, String>> loaded, Consumer<JobInfo> meanwhile) {
         long newestBefore =
                 versionsWhenIdle.stream().mapToLong(Version::timestamp).max().orElse(0);
-        long requestId = simulator.random().nextLong();
-        JobInfo job = jobs.start(new JobCalls.StartRestore(requestId, Jobs.URI, null, asOf, Keyspace.RESTORED_PREFIX));
+        JobInfo job = jobs.start(start);
+        boolean replaces = start instanceof JobCalls.ReplaceKeys;
+        boolean complete = false;
         if (job != null) {
             meanwhile.accept(job);
-            expected = jobs.finish(job).state() == JobState.COMPLETE ? valuesOf(backedUpAt(asOf)) : expected;
+            complete = jobs.finish(job).state() == JobState.COMPLETE;
         }
-        if (expected.isEmpty()) {
+        simulator.count(start.getClass().getSimpleName() + (complete ? ": complete" : ": given up"));
+        if (complete) {
+            expected = loaded.get();
+        } else if (replaces) {
+            world.ledger().forgetAfter(Keyspace.RESTORED, newestBefore);
+        } else {
             world.ledger().forgetIfDiscarded(Keyspace.RESTORED, newestBefore);
         }
         versionsWhenIdle = world.ledger().all(Keyspace.RESTORED);
         requireExpected();
-        world.history().endRestore(Keyspace.RESTORED, newestBefore, terminal.await("the time", AsyncClient::now));
+        world.history()
+                .endRestore(Keyspace.RESTORED, newestBefore, terminal.await("the time", AsyncClient::now), replaces);
         List<Version> written =
                 world.ledger().select(Keyspace.RESTORED, Selection.changes(newestBefore, Long.MAX_VALUE));
         if (!written.isEmpty()) {
@@ -83,22 +115,26 @@ final class Restores {
     }
 
     /** The history judges whether the collection is right about it. */
-    private List<Version> backedUpAt(long asOf) {
+    List<Version> backedUpAt(long asOf) {
         return Backups.checkChain(world, Backups.openCopyOf(world.destination()), "a restore", asOf).stream()
                 .filter(version -> Keyspace.RESTORED.contains(version.key()))
                 .toList();
     }
 
-    /** Gives each key a new value with this probability, and deletes it otherwise. */
     private void overwrite(double liveShare) {
+        overwrite(world.keys().restored, liveShare);
+    }
+
+    /** Gives each key a new value with this probability, and deletes it otherwise. */
+    private void overwrite(List<Key> keys, double liveShare) {
         requireExpected();
-        Map<Key, String> values = new TreeMap<>();
-        for (Key key : world.keys().restored) {
+        Map<Key, String> values = new TreeMap<>(expected);
+        for (Key key : keys) {
             if (simulator.chance(liveShare)) {
                 byte[] value = largeValuesLeft-- > 0 ? LargeValueUser.newValue(simulator) : world.newValue();
                 values.put(key, new String(value, ISO_8859_1));
                 terminal.await("a write", client -> client.put(key, value));
-            } else if (expected.containsKey(key)) {
+            } else if (values.remove(key) != null) {
                 terminal.await("a delete", client -> client.delete(key));
             }
         }

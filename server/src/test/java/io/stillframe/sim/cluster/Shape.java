@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 
 /** What a seed chooses before its run begins. Sizes and times are tiny, so that rare paths become common. */
 record Shape(
+        String hostPrefix,
         int nodes,
         int replicas,
         int users,
@@ -25,6 +26,10 @@ record Shape(
         Map<String, String> settings) {
 
     static Shape choose(Simulator simulator, Set<Extra> extras) {
+        return choose(simulator, extras, "m");
+    }
+
+    static Shape choose(Simulator simulator, Set<Extra> extras, String hostPrefix) {
         int nodes = simulator.pick(List.of(3, 3, 4, 4, 4, 5, 5, 6, 7));
         int replicas = nodes >= 5 && simulator.chance(0.4) ? 5 : 3;
         Map<String, String> settings = new TreeMap<>();
@@ -47,14 +52,17 @@ record Shape(
             settings.put("export.rate", simulator.pick(List.of("16MiB", "unlimited")));
             settings.put("restore.rate", "unlimited");
         }
+        // Jobs need stretches of service, or a seed would finish only one or two.
+        long calm = extras.stream().anyMatch(Extra::isActivity) ? 3 : 1;
         return new Shape(
+                hostPrefix,
                 nodes,
                 replicas,
                 simulator.random().nextInt(2, 5),
                 Duration.ofMillis(simulator.pick(List.of(60, 150, 150, 1000))),
                 simulator.pick(List.of(1, 100, 1500)),
                 simulator.pick(List.of(3, 20, Integer.MAX_VALUE)),
-                Duration.ofMillis(simulator.pick(List.of(600, 1500, 4000))),
+                Duration.ofMillis(simulator.pick(List.of(600, 1500, 4000)) * calm),
                 Duration.ofMillis(simulator.pick(List.of(300, 1000, 4000))),
                 new WalOptions(
                         simulator.pick(List.of(8L << 10, 64L << 10, 1L << 20)),
@@ -88,7 +96,9 @@ record Shape(
     }
 
     List<String> hosts() {
-        return IntStream.rangeClosed(1, nodes).mapToObj(number -> "m" + number).toList();
+        return IntStream.rangeClosed(1, nodes)
+                .mapToObj(number -> hostPrefix + number)
+                .toList();
     }
 
     List<String> addresses() {

@@ -2,13 +2,19 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -50,6 +56,28 @@ final class Terminal {
     /** Repeats the request through outages, without waiting. */
     <R> CompletableFuture<R> persist(Function<AsyncClient, CompletableFuture<R>> request) {
         return Futures.retry(loop, PATIENCE, RETRY_PAUSE, Futures::isTransient, () -> request.apply(client));
+    }
+
+    /** All keys, as one page. A scan that a fault holds up for longer than the retention is made again. */
+    Optional<ScanPage> scanUnlessClosed() {
+        try {
+            ScanPage page = await("a scan", _ -> client.scan(Span.ALL, Integer.MAX_VALUE));
+            List<Version> rows = new ArrayList<>(page.rows());
+            while (page.resume() != null) {
+                ScanPage last = page;
+                page = await(
+                        "a scan",
+                        _ -> client.scan(Span.ALL.withStart(last.resume()), last.timestamp(), Integer.MAX_VALUE));
+                rows.addAll(page.rows());
+            }
+            return Optional.of(new ScanPage(page.timestamp(), rows, null));
+        } catch (StillframeException refusal) {
+            return switch (refusal.code()) {
+                case RESTORING -> Optional.empty();
+                case TOOOLD -> scanUnlessClosed();
+                default -> throw refusal;
+            };
+        }
     }
 
     <R> R await(String what, Function<AsyncClient, CompletableFuture<R>> request) {

@@ -46,6 +46,20 @@ record World(
                 Collections.newSetFromMap(new IdentityHashMap<>()));
     }
 
+    /** Another cluster's, which shares only the keys' names and the schedule's collection. */
+    World standby() {
+        World own = of(simulator, Shape.choose(simulator, Set.of(), "s"));
+        return new World(
+                simulator,
+                own.shape,
+                keys,
+                own.ledger,
+                own.history,
+                own.destination,
+                scheduleDestination.withoutFaults(),
+                own.misreadingStores);
+    }
+
     MemoryDestination destinationAt(String uri) {
         return uri.equals(Schedules.URI) ? scheduleDestination : destination;
     }

@@ -261,7 +261,7 @@ class HistoryTest {
     void catchesABackupOfHalfARestore() {
         history.backedUp("A backup", List.of(put(A, 10, "x")), Selection.stateAt(15));
         put(B, 20, "y");
-        history.endRestore(Span.ALL, 0, 100);
+        history.endRestore(Span.ALL, 0, 100, false);
         assertFault("is wrong for");
     }
 
@@ -269,7 +269,7 @@ class HistoryTest {
     void catchesAnIncrementalThatLacksTheEarlyRowsOfARestore() {
         put(A, 10, "x");
         history.backedUp("A backup", List.of(put(B, 20, "y")), Selection.changes(15, 200));
-        history.endRestore(Span.ALL, 0, 100);
+        history.endRestore(Span.ALL, 0, 100, false);
         assertFault("is wrong for");
     }
 
@@ -277,7 +277,7 @@ class HistoryTest {
     void catchesAScanOfHalfARestore() {
         history.scanned(List.of(put(A, 10, "x")), Span.ALL, 15);
         put(B, 20, "y");
-        history.endRestore(Span.ALL, 0, 100);
+        history.endRestore(Span.ALL, 0, 100, false);
         assertFault("half of a restore");
     }
 
@@ -286,7 +286,7 @@ class HistoryTest {
         history.scanned(List.of(put(A, 10, "x")), Span.ALL, 15);
         acknowledge(begin(Step.delete(A)), 20);
         ledger.add(new Version(A, 20, null));
-        history.endRestore(Span.ALL, 0, 100);
+        history.endRestore(Span.ALL, 0, 100, false);
         assertFault("half of a restore");
     }
 
@@ -294,7 +294,7 @@ class HistoryTest {
     void acceptsAScanOfAWholeRestoreThatLaterRepeatsARow() {
         history.scanned(List.of(put(A, 10, "x"), put(B, 12, "y")), Span.ALL, 15);
         put(A, 20, "x");
-        history.endRestore(Span.ALL, 0, 100);
+        history.endRestore(Span.ALL, 0, 100, false);
 
         assertThatCode(() -> history.check(List.of(Span.ALL))).doesNotThrowAnyException();
     }

@@ -1,0 +1,50 @@
+package io.stillframe.sim.cluster;
+
+import io.stillframe.backup.api.RepairCalls;
+import io.stillframe.backup.api.RepairCalls.RepairReport;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.meta.Admin;
+import io.stillframe.sim.Simulator;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Loses most replicas of a range once they all agree, and repairs it. So no write may be lost, and every checker still holds,
+ * while schedules, feeds, a standby and an upgrade go on through the repair.
+ */
+record QuietRepair(Stage stage) implements Activity {
+    @Override
+    public void settle() {
+        World world = stage.world();
+        Simulator simulator = world.simulator();
+        Terminal terminal = stage.terminal();
+        Bank.requireNothingUnfinished(world, stage.hosts());
+        setClocks();
+        Disaster disaster = new Disaster(simulator, terminal, stage.hosts());
+        // The unsound host goes first, since it could be left alone with a replica that differs.
+        disaster.victims.add(stage.unsound());
+        List<Integer> holders =
+                simulator.pick(terminal.call(new Admin.ListRanges()).ranges()).replicas();
+        simulator.await(
+                "every node", Terminal.PATIENCE, () -> stage.hosts().stream().allMatch(host -> host.nodeId() != 0));
+        stage.hosts().stream()
+                .filter(host -> host != stage.unsound() && holders.contains(host.nodeId()))
+                .limit(world.shape().replicas() / 2)
+                .forEach(disaster.victims::add);
+        world.history().beginRepair();
+        disaster.victims.forEach(disaster::giveUp);
+        disaster.victims.forEach(disaster::destroy);
+        RepairReport report = disaster.repair(
+                new RepairCalls.RepairRanges(disaster.lost, null, null, false, false, true, false, 0, false), false);
+        report.spans().forEach(span -> simulator.count("spans repaired from: " + span.source()));
+        disaster.bringBack();
+        new ReplicaCheck(world, terminal, stage.hosts()).awaitAgreement();
+        world.history().endRepair(terminal.await("the time", AsyncClient::now));
+    }
+
+    /** The manual's first step. The faults have left them wrong, and may have taken cluster time ahead. */
+    private void setClocks() {
+        long now = stage.terminal().await("the time", AsyncClient::now);
+        stage.hosts().forEach(host -> host.machine.stepWall(Duration.ofNanos(now - host.machine.wallNanos())));
+    }
+}
