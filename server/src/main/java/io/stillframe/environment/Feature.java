@@ -25,7 +25,7 @@ public enum Feature {
 
     SCHEDULED_COPIES(Release.V0_8_0, "keeping a second copy on a schedule"),
 
-    SCHEDULE_POLICY(Release.V0_8_0, "keeping daily, weekly, monthly or yearly fulls");
+    SCHEDULE_POLICY(Release.V0_8_0, "a schedule with daily, weekly, monthly or yearly fulls, a copy or drills");
 
     private final int release;
     private final String description;

@@ -21,6 +21,9 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.api.ScheduleOptions;
+import io.stillframe.environment.Release;
+import io.stillframe.meta.Admin;
+import io.stillframe.meta.UpgradeCalls;
 import io.stillframe.protocol.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -204,6 +207,35 @@ class SchedulePolicyTest extends ClusterFixture {
         pass(10);
         assertThat(fulls()).filteredOn(full -> full.id().startsWith("old-")).hasSize(6 + 1);
         assertRestores(archive.contents().restorable().getLast().from());
+    }
+
+    /** A leader of the previous release would drop the tiers, and prune the fulls that they keep. */
+    @Test
+    void aClusterThatCanStillGoBackResumesNoInheritedTiers() {
+        create(
+                URI,
+                YEARLY
+                        + ", 'keep_nanos': 86400000000000, 'incremental': '@hourly', 'policy': {'tiers': {'yearly': 7}}");
+        cluster.completed(cluster.startFull());
+        TestCluster formed = anotherCluster("b", 3);
+        formed.nodes.forEach(node -> node.release = Release.PREVIOUS);
+        TestCluster heir = formed.replace(new Admin.Init());
+        for (TestNode node : heir.nodes) {
+            node.cutPower();
+            node.release = Release.CURRENT;
+            node.start();
+            pass(5);
+        }
+        cluster.nodes.forEach(TestNode::cutPower);
+        JobInfo standby = heir.startStandby();
+        heir.untilWaitingFor(standby, "next backup");
+        heir.completed(heir.call(new JobCalls.PromoteJob(standby.job(), false)));
+        ScheduleCalls.ResumeSchedule resume = new ScheduleCalls.ResumeSchedule(1, true);
+
+        assertThatThrownBy(() -> heir.call(resume)).hasMessageContaining("upgrade finalize");
+
+        heir.call(new UpgradeCalls.FinalizeUpgrade());
+        assertThat(heir.call(resume).options().policy().tiers().yearly()).isEqualTo(7);
     }
 
     @Test
