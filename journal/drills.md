@@ -62,5 +62,6 @@ Measured at **1.5 GB**, not at the 20 GB of the target, which the disk did not a
 
 With one node and 3.2 GB, a third of the data gave 9.5 s, the whole drill 8.8 s, and `init --restore` took 11.9 s.
 
-A tiny sample is still far off: all of it is warm-up. The whole drill was 31% quicker than the real restore. The likely cause is that three processes each compile the same code, which would fade with size; that was not checked.
-Nor was the division by machines.
+A tiny sample is still far off: all of it is warm-up. Both whole drills were too quick, by 31% and 26%. Their nodes ran on the parallel collector, chosen for its throughput, which real nodes do not use.
+With the nodes' own collector, the first case gave 8.5 s against a real 10.6 s, which is 20% short, at a load of 67. That is one run, so noise may explain as much as the collector does.
+The rest may be that three processes each compile the same code, which would fade with size. That was not checked, and nor was the division by machines.

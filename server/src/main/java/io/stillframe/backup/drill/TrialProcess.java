@@ -122,6 +122,7 @@ public final class TrialProcess implements Trials.Running {
             builder.environment().put("TMPDIR", folder.toString());
             if (order.besideANode()) {
                 builder.environment().put("STILLFRAME_HEAP", HEAP_BESIDE_A_NODE);
+                builder.environment().put("STILLFRAME_GC", "Serial");
                 builder.environment().remove("STILLFRAME_JAVA_OPTS");
             }
             TrialProcess trial = new TrialProcess(order, builder.start());
