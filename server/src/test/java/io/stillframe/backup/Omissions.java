@@ -6,6 +6,7 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Holds.Hold;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.protocol.Version;
 import java.util.ArrayList;
@@ -20,7 +21,11 @@ final class Omissions {
     static boolean tryPlant(Archive archive, String clusterId, long timestamp) {
         return tryReplace(archive, clusterId, timestamp, (backup, spec, versions) -> {
             History.backUpExactly(archive, spec, without(timestamp, versions));
+            // An error heeds no hold, and leaves each as it was.
+            List<Hold> holds = archive.deletions().holds(0);
+            holds.forEach(hold -> archive.release(hold.reader()));
             archive.deletions().delete(Set.of(backup.id()), Long.MAX_VALUE, Runnable::run);
+            holds.forEach(hold -> archive.hold(hold.reader(), hold.clusterId(), hold.from(), hold.expiresAt()));
         });
     }
 
