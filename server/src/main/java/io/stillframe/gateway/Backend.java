@@ -70,9 +70,8 @@ interface Backend {
     /** Says that large commands are being refused, so that those that only wait for their nodes give up soon. */
     default void shedLarge() {}
 
-    /** A number that every repair changes before its keys open, or 0 if it is not known. */
-    default int historyTag() {
-        return 0;
+    default WatchedWrites watchedWrites() {
+        return WatchedWrites.UNTAGGED;
     }
 
     /** Gets ready for the first request, in the background. */

@@ -139,8 +139,8 @@ record ClientBackend(
     }
 
     @Override
-    public int historyTag() {
-        return local.historyTag();
+    public WatchedWrites watchedWrites() {
+        return local.watchedWrites();
     }
 
     @Override

@@ -100,12 +100,12 @@ record GuardedBackend(Backend store, Pass pass) implements Backend {
         store.shedLarge();
     }
 
-    /** The store belongs to the loop, not to the connection. */
     @Override
-    public int historyTag() {
-        return store.historyTag();
+    public WatchedWrites watchedWrites() {
+        return store.watchedWrites();
     }
 
+    /** The store belongs to the loop, not to the connection. */
     @Override
     public void close() {}
 }

@@ -16,6 +16,5 @@ public interface OwnNode {
     /** See {@link Backend#timeMayLag}. */
     boolean timeMayLag();
 
-    /** See {@link Backend#historyTag}. */
-    int historyTag();
+    WatchedWrites watchedWrites();
 }

@@ -313,7 +313,7 @@ final class RedisSession {
 
     private RedisOperation watch(List<Key> keys) {
         return guard == null
-                ? transaction.watch(keys, CompletableFuture.allOf(), _ -> {})
+                ? transaction.watch(keys, CompletableFuture.allOf(), (_, _) -> {})
                 : guard.watch(transaction, keys);
     }
 

@@ -17,8 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code WATCH} and {@code MULTI} gather, until {@code EXEC} turns it into one atomic write. */
@@ -43,7 +44,7 @@ final class Transaction {
         /** Null until the keys have been read, and for good if they could not be. */
         long @Nullable [] timestamps;
 
-        /** After a repair a key can have the watched version again, though the client has read a later one. */
+        /** See {@link WatchedWrites}. */
         int historyTag;
 
         Watch(List<Key> keys) {
@@ -92,8 +93,8 @@ final class Transaction {
         return lostAWatch || !watches.isEmpty();
     }
 
-    /** It is answered once {@code noted} is complete. The listener hears its timestamps first, or null if it failed. */
-    RedisOperation watch(List<Key> keys, CompletableFuture<?> noted, Consumer<long @Nullable []> listener) {
+    /** It is answered once {@code noted} is complete. The listener hears its timestamps first, or null if it failed, and its tag of history. */
+    RedisOperation watch(List<Key> keys, CompletableFuture<?> noted, ObjIntConsumer<long @Nullable []> listener) {
         Watch watch = new Watch(keys);
         watches.add(watch);
         return new RedisOperation.Deferred(
@@ -101,10 +102,10 @@ final class Transaction {
                 backend -> Outlines.unchangedSince(backend, keys)
                         .thenCombine(noted, (timestamps, _) -> {
                             watch.timestamps = timestamps;
-                            watch.historyTag = backend.historyTag();
+                            watch.historyTag = backend.watchedWrites().presentTag();
                             return Reply.OK;
                         })
-                        .whenComplete((_, _) -> listener.accept(watch.timestamps)));
+                        .whenComplete((_, _) -> listener.accept(watch.timestamps, watch.historyTag)));
     }
 
     /** In place of EXEC. Only a program that has watched keys looks for nil. */
@@ -120,6 +121,7 @@ final class Transaction {
         for (Suspicion.Watch other : inherited) {
             Watch watch = new Watch(List.of(other.key()));
             watch.timestamps = new long[] {other.since()};
+            watch.historyTag = other.historyTag();
             watches.add(watch);
         }
         return exec();
@@ -210,8 +212,8 @@ final class Transaction {
         Map<Key, Long> earliest = new LinkedHashMap<>();
         for (Watch watch : watches) {
             long[] timestamps = watch.timestamps;
-            if (timestamps == null || (watch.historyTag != 0 && watch.historyTag != backend.historyTag())) {
-                return CompletableFuture.completedFuture(Reply.NIL_ARRAY);
+            if (timestamps == null || watch.historyTag != watches.getFirst().historyTag) {
+                return CompletableFuture.completedFuture(unmet);
             }
             for (int i = 0; i < timestamps.length; i++) {
                 Key key = watch.keys.get(i);
@@ -220,9 +222,12 @@ final class Transaction {
         }
         List<Condition> conditions = new ArrayList<>();
         earliest.forEach((key, since) -> conditions.add(new Condition.UnchangedSince(key, since)));
-        return setsIfAbsent
+        Supplier<CompletableFuture<Reply>> write = () -> setsIfAbsent
                 .write(backend, new CountingSteps(steps, counting), conditions)
                 .thenApply(this::replyTo);
+        return watches.isEmpty()
+                ? write.get()
+                : backend.watchedWrites().runUnder(watches.getFirst().historyTag, write, unmet);
     }
 
     private Reply replyTo(Response.Written written) {

@@ -19,7 +19,7 @@ public final class Tags {
     /** How many odd timestamps a branch has in each microsecond. */
     public static final int ODD_PER_MICRO = 8;
 
-    static final int COUNT = 50;
+    public static final int COUNT = 50;
 
     /** Of a tag that no known branch has. */
     static final long UNKNOWN = -1;
@@ -99,7 +99,7 @@ public final class Tags {
         return new Response.Failure(
                 ErrorCode.TOOOLD,
                 Timestamps.format(timestamp)
-                        + " may be from a cluster that this one was restored from, or from nodes that `range repair` gave up."
+                        + " may be from another cluster, such as one that this one was restored from, or from nodes that `range repair` gave up."
                         + " Scan the keys again, at a new timestamp. Give a time from your own clock in whole microseconds");
     }
 }

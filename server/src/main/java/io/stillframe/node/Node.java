@@ -6,6 +6,8 @@ import io.stillframe.disk.FailedReadException;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Release;
 import io.stillframe.gateway.OwnNode;
+import io.stillframe.gateway.WatchedWrites;
+import io.stillframe.backup.repair.RepairDesk;
 import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
@@ -68,6 +70,7 @@ public final class Node implements Self, OwnNode {
     private final CompletableFuture<Enrolment> enrolment;
     private final CompletableFuture<Services> services = new CompletableFuture<>();
     private final CompletableFuture<Void> serving = new CompletableFuture<>();
+    private final WatchedWrites watchedWrites = new WatchedWrites(this::historyTag);
     private volatile @Nullable RightsLease rights;
     private volatile @Nullable Identity identity;
     private volatile @Nullable Removal removal;
@@ -150,7 +153,11 @@ public final class Node implements Self, OwnNode {
     }
 
     @Override
-    public int historyTag() {
+    public WatchedWrites watchedWrites() {
+        return watchedWrites;
+    }
+
+    private int historyTag() {
         return services.state() == Future.State.SUCCESS
                 ? services.resultNow().agent().branches().current().tag()
                 : 0;
@@ -370,6 +377,11 @@ public final class Node implements Self, OwnNode {
                             ErrorCode.ERR,
                             config.address() + " runs with --single-node; to add nodes, restart it with --join"));
         }
+        started.agent()
+                .handle(
+                        RepairDesk.AskOfWatchedWrites.class,
+                        Role.NODE,
+                        _ -> CompletableFuture.completedFuture(new RepairDesk.EarlierWrites(watchedWrites.earlierOnesHaveEnded())));
         watcher.onJoined().accept(started.agent().forJobs());
         joinList = new JoinList(config, loop, caller, enrolment.resultNow().self(), open, started.agent());
         readiness = new Readiness(

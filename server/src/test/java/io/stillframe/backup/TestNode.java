@@ -9,6 +9,8 @@ import io.stillframe.environment.ServerNetwork;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.node.Node;
+import io.stillframe.client.ClientOptions;
+import io.stillframe.gateway.SimGateway;
 import io.stillframe.node.NodeConfig;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Loop;
@@ -88,6 +90,13 @@ final class TestNode implements NodeConfig.Listener, Environment {
 
     private static SimDisk emptyDisk() {
         return new SimDisk(new WalOptions(1 << 20, 16 << 10, 64 << 10, 1 << 20));
+    }
+
+    /** Returns its address. */
+    String startGateway() {
+        String redis = machine.name() + ":7401";
+        SimGateway.start(process, redis, ClientOptions.of(address), node, node);
+        return redis;
     }
 
     Ranges ranges() {

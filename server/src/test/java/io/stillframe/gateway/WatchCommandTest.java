@@ -58,10 +58,11 @@ class WatchCommandTest {
     @Test
     void execAnswersNilAfterARepairThoughTheWatchedVersionIsBack() throws IOException {
         AtomicInteger tag = new AtomicInteger(1);
+        WatchedWrites writes = new WatchedWrites(tag::get);
         Backend backend = new MemoryBackend() {
             @Override
-            public int historyTag() {
-                return tag.get();
+            public WatchedWrites watchedWrites() {
+                return writes;
             }
         };
         try (TestGateway server = new TestGateway(backend, GatewayLimits.defaults(), null);

@@ -10,6 +10,7 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.meta.Admin;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.Loss;
@@ -56,6 +57,11 @@ public final class RepairDesk {
     record ReadSurvivors(List<Long> rangeIds) implements Call<Reading> {}
 
     record Reading(boolean allSound) {}
+
+    /** Whether the node's {@code EXEC}s from before the repair's fork can still land. It needs {@link Feature#HISTORY_LEDGER}. */
+    public record AskOfWatchedWrites() implements Call<EarlierWrites> {}
+
+    public record EarlierWrites(boolean haveEnded) {}
 
     /** See {@link RepairPort#refoundMeta}. */
     record RefoundMetadata(

@@ -8,6 +8,7 @@ import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.RevivedRestores;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Loss;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.protocol.Call;
@@ -122,9 +123,21 @@ final class RepairLeader {
             boolean hasBackups = !Supply.asked(request, schedules.collections()).isEmpty();
             return areSound(planner.worthReading(hasBackups && loss.survivors().size() == 1))
                     .thenCompose(sound -> sound
-                            ? begin(request, loss, planner, dead)
+                            ? beginOnceWatchesHaveEnded(request, loss, planner, dead)
                             : completedFuture(report(request, "the survivors to be checked for damage")));
         });
+    }
+
+    /** An {@code EXEC} that was sent before the fork is retried until its timeout, and could find its watched version back. */
+    private CompletableFuture<RepairReport> beginOnceWatchesHaveEnded(
+            RepairRanges request, Loss loss, RepairPlanner planner, List<Span> dead) {
+        List<Integer> asked = term.cluster().has(Feature.HISTORY_LEDGER) ? loss.survivors() : List.of();
+        return Futures.all(asked.stream()
+                        .map(node -> term.cluster().call(node, new RepairDesk.AskOfWatchedWrites(), RepairDesk.CALL_TIMEOUT))
+                        .toList())
+                .thenCompose(answers -> answers.stream().allMatch(RepairDesk.EarlierWrites::haveEnded)
+                        ? begin(request, loss, planner, dead)
+                        : completedFuture(report(request, "the EXECs from before the repair to end")));
     }
 
     private CompletableFuture<Boolean> areSound(List<ReplicaSeen> survivors) {

@@ -17,8 +17,8 @@ public record Suspicion(boolean unlimited, List<Watch> watches, List<Integer> wr
     static final int WATCHES_MAX = 256;
     static final int WRITES_MAX = 4096;
 
-    /** A key, and the timestamp after which it must have no version. */
-    public record Watch(Key key, long since) {}
+    /** A key, the timestamp after which it must have no version, and the tag that history must still have. */
+    public record Watch(Key key, long since, int historyTag) {}
 
     /** A library sends commands again at once, so of too many writes the later ones are kept. */
     static Suspicion ofAll(List<Suspicion> parts) {

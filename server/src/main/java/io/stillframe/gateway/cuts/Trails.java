@@ -83,10 +83,10 @@ public final class Trails {
         }
 
         /** Without timestamps, the WATCH has failed. */
-        public void onWatched(long ofSerial, List<Key> keys, long @Nullable [] timestamps) {
+        public void onWatched(long ofSerial, List<Key> keys, long @Nullable [] timestamps, int historyTag) {
             synchronized (Trails.this) {
                 if (ofSerial == serial) {
-                    watches = Suspicion.ofAll(List.of(watches, suspicionOf(keys, timestamps)));
+                    watches = Suspicion.ofAll(List.of(watches, suspicionOf(keys, timestamps, historyTag)));
                 }
             }
         }
@@ -242,14 +242,14 @@ public final class Trails {
         notedNanos = sentNanos;
     }
 
-    private static Suspicion suspicionOf(List<Key> keys, long @Nullable [] timestamps) {
+    private static Suspicion suspicionOf(List<Key> keys, long @Nullable [] timestamps, int historyTag) {
         if (timestamps == null
                 || keys.size() > Suspicion.WATCHES_MAX
                 || keys.stream().anyMatch(key -> key.length() > KEY_BYTES_MAX)) {
             return Suspicion.UNLIMITED;
         }
         List<Suspicion.Watch> watches = IntStream.range(0, keys.size())
-                .mapToObj(i -> new Suspicion.Watch(keys.get(i), timestamps[i]))
+                .mapToObj(i -> new Suspicion.Watch(keys.get(i), timestamps[i], historyTag))
                 .toList();
         return new Suspicion(false, watches, List.of());
     }
