@@ -23,10 +23,20 @@ A cluster's first tag is a hash of its id, so a cluster that never forks stores 
 | A longer timestamp, or a token beside it | Every program that stores a timestamp as a number would break |
 | One exact ending of three digits for each history, 330 in all | Commit stamps already used their last eleven bits to name their coordinator. Both at once leave one stamp in 256 microseconds: 3,900 commits a second for a node |
 | Four of those eleven bits as the tag | It changes no format, but subtracting a second from a timestamp changes its tag, and a program's own time would be refused once in 16 for each ancestor |
-| Take only the own tag, and refuse all others | It would also catch clusters that were restored side by side. But every program that passes nanoseconds from its own clock would fail, first on the day of a disaster. It is used only for a day after a fork from a cluster without tags, where nothing else can work |
+| Every cluster takes only its own tag | Every program that passes nanoseconds from its own clock would fail at the upgrade. Restored clusters do it, as told below |
 | Keep the refused tags in each range's fences | A repair must change the tag everywhere, since a time from one range is used in all. And healthy ranges would still take the lost nodes' times |
 
 All of these were reasoned, and none was built.
+
+## Branches that no backup lists
+
+At first a restored cluster refused only the tags that it knew. So it took those of another restore of the same backups, of a repair that its source had after the last backup, and,
+from the second day, of a source without tags. Now it refuses all tags but its own. A program that passes stray nanoseconds then fails at nearly every try, and so in the first drill. Before, it failed at one try in 50.
+A successor that finds its rival to have its own tag takes a new one.
+
+No design ends the rest, so it is an assumption. Two clusters that restore one backup may share nothing else: the collection can be read-only, or a copy. Each picks its timestamps from the same
+numbers, which must stay close to nanoseconds, so some pairs pick alike, and then the two requests have the same bytes. More tags would make that rarer, at the price of commits a second.
+Claiming tags in the collection would fail where it is read-only, and daily drills would use them up.
 
 ## Commit stamps
 
@@ -61,5 +71,4 @@ So the code is not shorter, as had been hoped. It has one reader of each row.
 
 These are arithmetic. The wait overlaps replication, and no request has a further message. A repair takes two more of its polls. Each manifest grows by about 150 bytes a branch, for at most 32.
 
-**What is left.** A time with stray nanoseconds from a program's own clock is refused once in 50 for each known foreign tag. Two clusters that were restored from one backup do not know each other's tags, unless one takes the succession from the other, and one time in 49 they have the same.
-Nor does a cluster know of a repair that its source had after the last backup.
+A repaired cluster refuses a time with stray nanoseconds once in 50 for each repair.

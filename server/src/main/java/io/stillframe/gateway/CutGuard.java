@@ -126,7 +126,8 @@ final class CutGuard {
     RedisOperation watch(Transaction transaction, List<Key> keys) {
         endDoubtOfMulti();
         long serial = trail.serial();
-        return transaction.watch(keys, noted(Kind.WATCH), (timestamps, tag) -> trail.onWatched(serial, keys, timestamps, tag));
+        return transaction.watch(
+                keys, noted(Kind.WATCH), (timestamps, tag) -> trail.onWatched(serial, keys, timestamps, tag));
     }
 
     /** Its reply waits for the keepers, since a library sends again only what has not been answered. */

@@ -36,6 +36,10 @@ public record Branch(
         return new Branch(cluster, cluster, cause, null, 0, 0, Tags.pick(cluster, _ -> true));
     }
 
+    Branch withTag(int other) {
+        return new Branch(id, cluster, cause, parent, forkedAt, openedAt, other);
+    }
+
     public Branch openedAt(long timestamp) {
         return new Branch(id, cluster, cause, parent, forkedAt, timestamp, tag);
     }

@@ -18,7 +18,7 @@ public record Branches(String cluster, List<Branch> all) {
     /** Fewer than there are tags, so that one is always free. The oldest branch is forgotten first. */
     static final int BRANCHES_MAX = 32;
 
-    /** For how long after a fork from a cluster without tags it takes only timestamps that are surely its own. */
+    /** For how long after it took some keys of a cluster without tags it takes only timestamps that are surely its own. */
     static final Duration DOUBT = Duration.ofDays(1);
 
     public Branches {
@@ -44,6 +44,10 @@ public record Branches(String cluster, List<Branch> all) {
 
     public Stream<Branch> own() {
         return of(cluster);
+    }
+
+    public boolean hasRepairBy(long timestamp) {
+        return own().anyMatch(branch -> branch.cause() == Cause.REPAIR && branch.openedAt() <= timestamp);
     }
 
     /** The other clusters that this one has forked from. */
@@ -83,13 +87,27 @@ public record Branches(String cluster, List<Branch> all) {
                 .toList();
     }
 
+    /** What there is to learn of a cluster that was the successor before this one. If their tags are the same, this one's changes. */
+    public List<Branch> newsOfRival(String rival) {
+        List<Branch> news = new ArrayList<>(newsOf(rival, List.of()));
+        Branches known = with(news);
+        if (known.sharesItsTag()) {
+            news.add(current().withTag(known.freeTag(current().id())));
+        }
+        return news;
+    }
+
     /** The branch that begins once this cluster has another's keys. It keeps the present tag if no other cluster has that. */
     public Branch forkFrom(String source, long asOf, Cause cause, String id, long openedAt) {
-        int present = current().tag();
-        boolean isShared = all.stream()
-                .anyMatch(branch -> branch.tag() == present && !branch.cluster().equals(cluster));
         String parent = newestOf(source).orElseThrow().id();
-        return new Branch(id, cluster, cause, parent, asOf, openedAt, isShared ? freeTag(id) : present);
+        return new Branch(
+                id,
+                cluster,
+                cause,
+                parent,
+                asOf,
+                openedAt,
+                sharesItsTag() ? freeTag(id) : current().tag());
     }
 
     /** The lost nodes have the present tag, and their time may have been ahead of the survivors'. */
@@ -110,12 +128,22 @@ public record Branches(String cluster, List<Branch> all) {
         for (int i = 0; i < own.size(); i++) {
             ownBefore[own.get(i).tag()] = i + 1 < own.size() ? own.get(i + 1).openedAt() : Long.MAX_VALUE;
         }
+        // Its clients may come from branches that its backups could not list: other restores of them, or later repairs.
+        if (own.stream().anyMatch(branch -> branch.cause() == Cause.RESTORE)) {
+            return new Tags(current().tag(), ownBefore, firstFork, Long.MAX_VALUE);
+        }
         long doubtFrom = own.stream()
                 .filter(this::hasUnrecordedParent)
                 .mapToLong(Branch::openedAt)
                 .max()
                 .orElse(0);
         return new Tags(current().tag(), ownBefore, doubtFrom, doubtFrom == 0 ? 0 : doubtFrom + DOUBT.toNanos());
+    }
+
+    private boolean sharesItsTag() {
+        int present = current().tag();
+        return all.stream()
+                .anyMatch(branch -> branch.tag() == present && !branch.cluster().equals(cluster));
     }
 
     private boolean hasUnrecordedParent(Branch child) {

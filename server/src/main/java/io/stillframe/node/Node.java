@@ -2,12 +2,12 @@ package io.stillframe.node;
 
 import io.stillframe.access.Guard;
 import io.stillframe.access.NoteBackupDeletion;
+import io.stillframe.backup.repair.RepairDesk;
 import io.stillframe.disk.FailedReadException;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Release;
 import io.stillframe.gateway.OwnNode;
 import io.stillframe.gateway.WatchedWrites;
-import io.stillframe.backup.repair.RepairDesk;
 import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
@@ -381,7 +381,8 @@ public final class Node implements Self, OwnNode {
                 .handle(
                         RepairDesk.AskOfWatchedWrites.class,
                         Role.NODE,
-                        _ -> CompletableFuture.completedFuture(new RepairDesk.EarlierWrites(watchedWrites.earlierOnesHaveEnded())));
+                        _ -> CompletableFuture.completedFuture(
+                                new RepairDesk.EarlierWrites(watchedWrites.earlierOnesHaveEnded())));
         watcher.onJoined().accept(started.agent().forJobs());
         joinList = new JoinList(config, loop, caller, enrolment.resultNow().self(), open, started.agent());
         readiness = new Readiness(

@@ -9,6 +9,8 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
@@ -74,6 +76,37 @@ class FeedInRepairTest {
         pass(secondsLater);
 
         assertRefused(() -> pageAfter(given));
+    }
+
+    @Test
+    void soIsOneThatTheLostNodesServedWhenTheyRanAgain() {
+        form(3);
+        pass(3);
+        node(1).process().kill();
+        node(2).process().kill();
+        repair(null, 1, 2);
+        ChangePage own = firstPage(now(), 100);
+        cluster.write(List.of(key(0)), 10);
+        TestNode remaining = node(3);
+        SimMachine survivor = remaining.process().machine();
+        List<TestNode> returning = List.of(node(1), node(2));
+        for (TestNode lost : returning) {
+            simulator.network().block(survivor, lost.process().machine());
+            simulator.network().block(lost.process().machine(), survivor);
+            lost.start();
+        }
+        pass(20);
+        AsyncClient astray =
+                cluster.newClient(_ -> ClientOptions.of(returning.getFirst().address()));
+        ChangePage theirs = cluster.await(() -> astray.changes(Span.ALL, own.cursor(), 100, Duration.ZERO));
+        assertThat(theirs.versions()).isEmpty();
+        assertThat(theirs.resolved()).isGreaterThan(own.resolved());
+
+        AsyncClient back = cluster.newClient(_ -> ClientOptions.of(remaining.address()));
+        assertRefused(() -> cluster.await(() -> back.changes(Span.ALL, theirs.cursor(), 100, Duration.ZERO)));
+        assertThat(cluster.await(() -> back.changes(Span.ALL, own.cursor(), 100, Duration.ZERO))
+                        .versions())
+                .hasSize(1);
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.history.Branch;
+import io.stillframe.history.Branches;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -19,6 +20,8 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,16 @@ class ForkedHistoryTest extends ClusterFixture {
     }
 
     @Test
+    void soAreThoseOfAClusterThatWasRestoredFromTheSameBackups() {
+        TestCluster first = anotherCluster("b", 1);
+        TestCluster second = anotherCluster("c", 1);
+        List.of(first, second).forEach(spare -> spare.completed(spare.startRestore(NEWEST, "")));
+
+        assertTellsApart(second, first);
+        assertTellsApart(first, second);
+    }
+
+    @Test
     void soAreThoseOfASuccessorThatItHasReplaced() {
         TestCluster first = anotherCluster("b", 1);
         TestCluster second = anotherCluster("c", 1);
@@ -90,6 +103,26 @@ class ForkedHistoryTest extends ClusterFixture {
         second.call(new RecoveryCalls.DeclareSuccessor(false, true));
 
         assertTellsApart(second, first);
+    }
+
+    @Test
+    void aSuccessorLeavesTheTagOfTheOneThatItReplaces() {
+        TestCluster next = anotherCluster("b", 1);
+        next.completed(next.startRestore(NEWEST, ""));
+        long before = next.await(() -> next.client.put(key(0), VALUE));
+        String rival = IntStream.iterate(0, n -> n + 1)
+                .mapToObj(n -> "rival" + n)
+                .filter(name -> new Branches(name, List.of()).tags().atOrAfter(before) == before)
+                .findFirst()
+                .orElseThrow();
+        archive.successorClaims(cluster.status().clusterId()).change(_ -> Optional.of(rival));
+        next.call(new RecoveryCalls.DeclareSuccessor(false, true));
+        pass(1);
+
+        assertTooOld(() -> next.await(() -> next.client.getAsOf(key(1), before)));
+        assertThat(next.await(() -> next.client.scan(new Span(key(0), key(5)), NEWEST, 10))
+                        .rows())
+                .hasSize(5);
     }
 
     private void assertTellsApart(TestCluster next, TestCluster former) {

@@ -1,16 +1,16 @@
 package io.stillframe.backup;
 
 import io.stillframe.archive.destination.Destination;
+import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.environment.Release;
 import io.stillframe.environment.ServerNetwork;
+import io.stillframe.gateway.SimGateway;
 import io.stillframe.governor.Governor;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.node.Node;
-import io.stillframe.client.ClientOptions;
-import io.stillframe.gateway.SimGateway;
 import io.stillframe.node.NodeConfig;
 import io.stillframe.range.Ranges;
 import io.stillframe.runtime.Loop;

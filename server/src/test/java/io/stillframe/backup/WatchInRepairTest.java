@@ -76,7 +76,10 @@ class WatchInRepairTest extends RepairFixture {
 
         /** Its first line. */
         String lastReply(int commands) {
-            simulator.await("the replies", Duration.ofMinutes(1), () -> replies.toString().lines().count() >= commands);
+            simulator.await(
+                    "the replies",
+                    Duration.ofMinutes(1),
+                    () -> replies.toString().lines().count() >= commands);
             return replies.toString().lines().toList().get(commands - 1);
         }
 

@@ -46,10 +46,48 @@ class BranchesTest {
     }
 
     @Test
-    void afterAForkFromAClusterWithoutTagsOnlyItsOwnAndClocksTimesAreTakenForADay() {
+    void aRestoredClusterRefusesBranchesThatItsBackupsDidNotList() {
+        Branches source = new Branches("a", List.of());
+        Branches restored = restored(new Branches("b", List.of()), source);
+
+        assertRefuses(restored, restored(new Branches("c", List.of()), source));
+        assertRefuses(
+                restored, source.with(List.of(source.forkForRepair("later").openedAt(FORK))));
+        assertTakesItsOwn(restored);
+    }
+
+    @Test
+    void andSoOneWithoutTagsForEver() {
         Branches ledger = new Branches("a", List.of());
         ledger = ledger.with(ledger.newsOf("old", List.of()));
         ledger = ledger.with(List.of(ledger.forkFrom("old", 1, Branch.Cause.RESTORE, "job", FORK)));
+        long later = FORK + 400 * Branches.DOUBT.toNanos();
+
+        assertThat(LongStream.range(later, later + 1000)
+                        .filter(ledger.tags()::isForeign)
+                        .count())
+                .isGreaterThan(975);
+    }
+
+    @Test
+    void aSuccessorGivesUpATagThatItsRivalHas() {
+        Branches source = new Branches("a", List.of());
+        for (int name = 0; name < 300; name++) {
+            Branches rival = restored(new Branches("b", List.of()), source);
+            Branches successor = restored(new Branches("c" + name, List.of()), source);
+            successor = successor.with(successor.newsOfRival("b"));
+
+            assertRefuses(successor, rival);
+            assertRefuses(successor, source);
+            assertTakesItsOwn(successor);
+        }
+    }
+
+    @Test
+    void afterTakingSomeKeysOfAClusterWithoutTagsOnlyItsOwnAndClocksTimesAreTakenForADay() {
+        Branches ledger = new Branches("a", List.of());
+        ledger = ledger.with(ledger.newsOf("old", List.of()));
+        ledger = ledger.with(List.of(ledger.forkFrom("old", 1, Branch.Cause.PARTIAL_RESTORE, "job", FORK)));
         long later = FORK + Branches.DOUBT.toNanos();
 
         assertTakesItsOwn(ledger);

@@ -92,6 +92,10 @@ public final class ChangeFeed {
         FeedCursor cursor = call.cursor() == null
                 ? new FeedCursor(span, call.from())
                 : FeedCursor.parse(call.cursor(), cluster.clusterId(), span);
+        // Lost nodes that run again move a cursor on over writes that they never see.
+        if (cluster.branches().hasRepairBy(cursor.to())) {
+            cluster.tags().requireOwn(cursor.to());
+        }
         long oldest = clock.oldest().getAsLong();
         if (cursor.frontier.lowest() < oldest) {
             throw new StillframeException(ErrorCode.TOOOLD, """

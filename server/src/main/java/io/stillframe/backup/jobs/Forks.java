@@ -57,7 +57,7 @@ public record Forks(Term term) {
 
     /** Takes in the first branch of a cluster that had been declared the successor in this one's place, and may run on. */
     CompletableFuture<?> learnOfRival(String rival) {
-        return isOn() ? term.leader().noteBranches(branches().newsOf(rival, List.of())) : CompletableFuture.allOf();
+        return isOn() ? term.leader().noteBranches(branches().newsOfRival(rival)) : CompletableFuture.allOf();
     }
 
     /** Call it before the job's keys open. */

@@ -133,7 +133,8 @@ final class RepairLeader {
             RepairRanges request, Loss loss, RepairPlanner planner, List<Span> dead) {
         List<Integer> asked = term.cluster().has(Feature.HISTORY_LEDGER) ? loss.survivors() : List.of();
         return Futures.all(asked.stream()
-                        .map(node -> term.cluster().call(node, new RepairDesk.AskOfWatchedWrites(), RepairDesk.CALL_TIMEOUT))
+                        .map(node ->
+                                term.cluster().call(node, new RepairDesk.AskOfWatchedWrites(), RepairDesk.CALL_TIMEOUT))
                         .toList())
                 .thenCompose(answers -> answers.stream().allMatch(RepairDesk.EarlierWrites::haveEnded)
                         ? begin(request, loss, planner, dead)
