@@ -50,6 +50,8 @@ ioredis and node-redis send a `MULTI` in one piece, and drop its rest if it is h
 At first any majority of the keepers was believed. One seed of about 2,300 then ran the rest of a `MULTI`, after a node's disk had been rolled back. By its faults, that keeper had lost a note, and made a majority with
 one that had missed it. So a keeper that has started within the last minute now counts only once all the others have answered or failed, which can take 2 s.
 
+A second reader then found [three cuts that passed](bugs/cut-transactions-that-passed-the-guard.md), and [refusals with no cut at all](bugs/a-held-exec-passes-for-a-cut.md).
+
 ## Cost
 
 | Who | Pays |
@@ -66,6 +68,7 @@ one that had missed it. So a keeper that has started within the last minute now 
 - A library that does not name itself, and a transaction that pauses for over a minute, or for over 5 s in the tail of a `MULTI`.
 - A library that takes over a minute to notice that its node has vanished. Linux alone takes about 15. Keeping notes for that long would refuse innocent connections for as long after each lost machine.
 - A lost reply to `EXEC`, if the node sees no break within a second and the library comes back later than that. That is a repeated write, which [needs a deadline and a key](write-deadlines.md).
+- A packet of the old connection that arrives over 400 ms after the new one has greeted passes for a sign of life.
 - A note is lost if, within one minute, every keeper that had it is away or has come back on an old or empty disk.
 - The keepers are chosen from each node's own list of members. If three of the five change within one renewal, two majorities need not meet.
 

@@ -53,6 +53,7 @@ final class CutGuard {
 
     private final List<Integer> writes = new ArrayList<>(0);
     private int overwritten;
+    private int watchCount;
     private @Nullable CompletableFuture<Reply> unansweredMulti;
     private @Nullable Long refusedNanos;
 
@@ -102,7 +103,14 @@ final class CutGuard {
             doubt = new Doubt(cuts.inquire(new Topic(sender, kind)), true);
             doubts.put(kind, doubt);
         }
-        return doubt.answer.isDone() ? null : doubt.answer;
+        if (doubt.answer.isDone()) {
+            return null;
+        }
+        if (inMulti) {
+            // Its client now waits for this node, and that silence must not pass for a break.
+            trail.end(writes, watchCount);
+        }
+        return doubt.answer;
     }
 
     /** Throws {@link Refusal} if it may be the rest of a MULTI. */
@@ -125,6 +133,7 @@ final class CutGuard {
 
     RedisOperation watch(Transaction transaction, List<Key> keys) {
         endDoubtOfMulti();
+        watchCount++;
         long serial = trail.serial();
         return transaction.watch(
                 keys, noted(Kind.WATCH), (timestamps, tag) -> trail.onWatched(serial, keys, timestamps, tag));
@@ -162,10 +171,15 @@ final class CutGuard {
 
     RedisOperation exec(Transaction transaction) {
         Suspicion suspicion = doubts.containsKey(Kind.WATCH) ? suspicionOf(Kind.WATCH) : Suspicion.NONE;
-        boolean mayBeResent = !writes.isEmpty() && suspicion.writes().contains(writes.getFirst());
-        boolean isRefused = suspicion.unlimited() || (mayBeResent && !transaction.hasWatches());
-        end(isRefused ? List.of() : writes);
-        return isRefused ? transaction.refuse(CUT_EXEC) : transaction.execUnder(suspicion.watches(), CUT_EXEC);
+        boolean mayLackAWatch =
+                !writes.isEmpty() && suspicion.writes().contains(Suspicion.hashUnder(watchCount, writes.getFirst()));
+        end(mayLackAWatch || suspicion.unlimited() ? List.of() : writes);
+        if (mayLackAWatch && !transaction.isAborted()) {
+            return new RedisOperation.Answer(CUT_EXEC);
+        }
+        return suspicion.unlimited()
+                ? transaction.refuse(CUT_EXEC)
+                : transaction.execUnder(suspicion.watches(), CUT_EXEC);
     }
 
     /** For EXEC or DISCARD without MULTI. Returns whether that may have been on another connection. */
@@ -195,7 +209,8 @@ final class CutGuard {
     }
 
     private void end(List<Integer> run) {
-        trail.end(run);
+        trail.end(run, watchCount);
+        watchCount = 0;
         writes.clear();
         overwritten = 0;
         doubts.remove(Kind.WATCH);

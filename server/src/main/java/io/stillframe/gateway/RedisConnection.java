@@ -163,7 +163,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         }
         sendReplies();
         startRequests();
-        session.onPause(replies.isEmpty() && unsentBytes == 0);
+        if (waiting == null) {
+            session.onPause(replies.isEmpty() && unsentBytes == 0);
+        }
         reportHeldBytes();
         if (stop != null && !takesCommands()) {
             stop.tookLast.complete(null);

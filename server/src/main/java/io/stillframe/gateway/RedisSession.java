@@ -26,10 +26,10 @@ final class RedisSession {
 
     /**
      * Clients go on as if these had run. So they pass also while the node cannot vouch for a user's rights, which are
-     * checked for each queued command, and again beneath EXEC.
+     * checked for each queued command, and again beneath EXEC. CLIENT names the library, and so brings its {@link CutGuard}.
      */
     private static final Set<Command> DELIMITERS =
-            EnumSet.of(Command.MULTI, Command.EXEC, Command.DISCARD, Command.UNWATCH, Command.SELECT);
+            EnumSet.of(Command.MULTI, Command.EXEC, Command.DISCARD, Command.UNWATCH, Command.SELECT, Command.CLIENT);
 
     private final GatewayState gateway;
     private final ConnectionCommands connection;
@@ -107,7 +107,7 @@ final class RedisSession {
         return command == null ? null : guard.awaitedBy(command, transaction.isOpen());
     }
 
-    /** All that can be interpreted for now has been. */
+    /** No request is held back, and all that can be interpreted for now has been. */
     void onPause(boolean allAnswered) {
         if (guard != null) {
             guard.noteMulti(transaction);

@@ -215,6 +215,15 @@ class SequencerTest {
         assertThat(pipeline.replies).containsExactly("-UNAVAILABLE no leader", "+OK", "+QUEUED", "*-1", ":1");
     }
 
+    /** Libraries ignore a refusal of it, and their connection would have no guard against cut transactions. */
+    @Test
+    void aLibraryCanNameItselfWhileTheNodeCannotVouchForItsUser() {
+        Pipeline pipeline = new Pipeline(new MemoryBackend(), () -> false);
+        pipeline.send("CLIENT SETINFO LIB-NAME node-redis", "GET a");
+        assertThat(pipeline.replies.getFirst()).isEqualTo("+OK");
+        assertThat(pipeline.replies.getLast()).startsWith("-UNAVAILABLE");
+    }
+
     @Test
     void internalErrorCodesNeverReachAClient() {
         for (ErrorCode code : ErrorCode.values()) {

@@ -109,6 +109,73 @@ class CutTransactionTest {
     }
 
     @Test
+    void norWhenItIsSentAgainWithItsExec() {
+        form(3);
+        Link link = new Link(first, "ioredis");
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+        String[] rest = {"WATCH limit", "MULTI", "SET balance 90", "EXEC"};
+        assertThat(link.ask(rest)).isEqualTo("*-1");
+
+        Link next = new Link(make(Cut.CLOSED, link), "ioredis");
+
+        assertThat(next.ask(rest)).startsWith("-UNKNOWN");
+    }
+
+    @Test
+    void aPacketThatWasRetransmittedOnTheOldConnectionIsNoSignOfLife() {
+        form(3);
+        Link link = new Link(first, "ioredis");
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+
+        Link next = new Link(other, "ioredis");
+        cluster.runFor(Duration.ofMillis(250));
+        link.ask("EXISTS balance");
+
+        assertThat(next.ask("MULTI", "SET balance 90", "EXEC")).startsWith("-UNKNOWN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ioredis", "Lettuce"})
+    void anExecThatWaitsForItsOwnNodeGetsNobodyElseRefused(String library) {
+        form(3);
+        Link one = new Link(first, library);
+        Link two = new Link(first, library);
+        one.ask("WATCH limit");
+        new Link(other, library);
+        Link held = new Link(other, library);
+        held.ask("WATCH balance");
+        held.send("MULTI", "INCR balance", "EXEC");
+        cluster.runFor(Duration.ofMillis(900));
+        two.ask("WATCH limit");
+        cluster.runFor(Duration.ofMillis(400));
+
+        Link next = new Link(first, library);
+
+        assertThat(next.ask("SET plain 1")).isEqualTo("+OK");
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.get("balance")).isEqualTo("101");
+        assertThat(next.ask("MULTI", "SET plain 2", "EXEC")).isEqualTo("*1");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLOSED", "BROKEN_AT_THE_CLIENT_ONLY"})
+    void anExecThatWasCutWhileItWaitedDoesNotRunWhenItIsSentAgain(Cut cut) {
+        form(3);
+        new Link(first, "ioredis").ask("WATCH limit");
+        Link link = new Link(first, "ioredis");
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+        link.send("MULTI", "SET balance 90", "EXEC");
+        cluster.runFor(Duration.ofMillis(100));
+
+        Link next = new Link(make(cut, link), "ioredis");
+
+        assertThat(next.ask("MULTI", "SET balance 90", "EXEC")).startsWith("-UNKNOWN");
+    }
+
+    @Test
     void anInnocentConnectionIsRefusedForFiveSecondsAndOnlyWithinAMinuteOfTheCut() {
         form(3);
         new Link(first, "Lettuce").ask("MULTI");
@@ -281,10 +348,14 @@ class CutTransactionTest {
             ask("CLIENT SETINFO LIB-NAME " + library);
         }
 
+        void send(String... commands) {
+            loop.execute(() -> connection.send((String.join("\r\n", commands) + "\r\n").getBytes(UTF_8)));
+        }
+
         /** Sends the commands in one piece, and gives the first line of the last one's reply. */
         String ask(String... commands) {
             replies.setLength(0);
-            loop.execute(() -> connection.send((String.join("\r\n", commands) + "\r\n").getBytes(UTF_8)));
+            send(commands);
             cluster.simulator.await(
                     "the replies",
                     Duration.ofMinutes(1),

@@ -20,6 +20,11 @@ public record Suspicion(boolean unlimited, List<Watch> watches, List<Integer> wr
     /** A key, the timestamp after which it must have no version, and the tag that history must still have. */
     public record Watch(Key key, long since, int historyTag) {}
 
+    /** Stands for a transaction with this first write, and this many WATCH commands before it. */
+    public static int hashUnder(int watchCount, int firstWrite) {
+        return firstWrite + watchCount;
+    }
+
     /** A library sends commands again at once, so of too many writes the later ones are kept. */
     static Suspicion ofAll(List<Suspicion> parts) {
         List<Watch> watches =

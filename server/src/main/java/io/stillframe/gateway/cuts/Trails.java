@@ -24,8 +24,8 @@ public final class Trails {
      */
     static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** Input that is read this soon after a question may have been sent before a break. */
-    private static final long STRAGGLER_NANOS = Duration.ofMillis(50).toNanos();
+    /** Input that is read this soon after a question may have been sent before a break. Linux retransmits after 200 ms. */
+    private static final long STRAGGLER_NANOS = Duration.ofMillis(400).toNanos();
 
     /** Keepers forget a note after a minute, so a node that they no longer hear must begin no transaction on its word. */
     private static final long NOTE_VALID_NANOS = Duration.ofSeconds(15).toNanos();
@@ -95,12 +95,17 @@ public final class Trails {
             heardNanos = clock.getAsLong();
         }
 
-        /** Takes the hashes of its writes. Only the first shows a transaction that is sent again whole. */
-        public void end(List<Integer> writes) {
+        /** Takes the hashes of its writes. The first shows a transaction that is sent again with fewer WATCH commands. */
+        public void end(List<Integer> writes, int watchCount) {
             synchronized (Trails.this) {
                 for (Kind kind : open) {
                     SequencedSet<Integer> known = ended.computeIfAbsent(kind, _ -> new LinkedHashSet<>());
-                    writes.stream().limit(kind == Kind.WATCH ? 1 : WRITES_MAX).forEach(known::addLast);
+                    if (kind == Kind.MULTI) {
+                        writes.forEach(known::addLast);
+                    } else if (!writes.isEmpty()) {
+                        IntStream.range(0, Math.min(watchCount, WRITES_MAX))
+                                .forEach(fewer -> known.addLast(Suspicion.hashUnder(fewer, writes.getFirst())));
+                    }
                     while (known.size() > WRITES_MAX) {
                         known.removeFirst();
                     }
