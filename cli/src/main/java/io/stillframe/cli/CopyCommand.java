@@ -98,6 +98,7 @@ final class CopyCommand extends BackupCommands.OnCollection {
                     Archive copy = KeyFileOption.open(destination, key)) {
                 Copier copier = new Copier(source, copy, retention, 0);
                 if (first) {
+                    retention.requireSensibleFor(source);
                     copier.begin(new SecureRandom());
                 }
                 if (!follow) {

@@ -77,6 +77,18 @@ class CollectionCommandsTest {
     }
 
     @Test
+    void aCopyIsNotPrunedToLessThanTheTimeBetweenTwoBackups() {
+        backUp("here");
+        backUp("here");
+        cli.json("backup", "copy", "here", "there");
+
+        assertRefused(cli.run("backup", "copy", "here", "there", "--keep", "1ms"), "'m' means minutes");
+
+        assertThat(cli.json("backup", "list", "there").get("backups")).hasSize(2);
+        cli.json("backup", "copy", "here", "there", "--keep", "1h");
+    }
+
+    @Test
     void aScheduleTakesAndDropsACopysOptions() {
         String options = "--full @yearly --copy-to second --copy-keep 800d --copy-keep-yearly 7 --copy-rate 5MiB";
         String id = cli.json((Object[]) ("schedule create copied " + options).split(" "))
