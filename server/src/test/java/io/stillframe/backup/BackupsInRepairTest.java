@@ -112,7 +112,7 @@ class BackupsInRepairTest extends RepairFixture {
         repairBehindABackup();
         TestCluster standby = new TestCluster(simulator, "b", 3, destination);
         JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
-        archive.deletions().delete(Set.of(archive.list().getLast().id()), Long.MAX_VALUE, Runnable::run);
+        Omissions.deleteDespiteHolds(archive, archive.list().getLast().id());
 
         assertThatThrownBy(() -> cluster.completed(cluster.startIncremental()))
                 .hasMessageContaining("Take a full backup");
@@ -129,7 +129,7 @@ class BackupsInRepairTest extends RepairFixture {
         loseNodesBehindABackup();
         TestCluster standby = new TestCluster(simulator, "b", 3, destination);
         JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
-        archive.deletions().delete(Set.of(archive.list().getLast().id()), Long.MAX_VALUE, Runnable::run);
+        Omissions.deleteDespiteHolds(archive, archive.list().getLast().id());
 
         repair(new RepairRanges(lost, URI, null, false, false, true, false));
         cluster.completed(cluster.startIncremental());
@@ -155,7 +155,7 @@ class BackupsInRepairTest extends RepairFixture {
         assertThat(standby.call(new JobCalls.PauseJob(following.job())).asOf()).isLessThan(withLostWrites.asOf());
         destroy(1, 2);
         node(3).start();
-        archive.deletions().delete(Set.of(withLostWrites.id()), Long.MAX_VALUE, Runnable::run);
+        Omissions.deleteDespiteHolds(archive, withLostWrites.id());
 
         repair(new RepairRanges(lost, URI, null, false, false, true, false));
         cluster.completed(cluster.startIncremental());
@@ -171,7 +171,7 @@ class BackupsInRepairTest extends RepairFixture {
         long held = loseNodesBehindABackup();
         TestCluster standby = new TestCluster(simulator, "b", 3, destination);
         JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
-        archive.deletions().delete(Set.of(archive.list().getLast().id()), Long.MAX_VALUE, Runnable::run);
+        Omissions.deleteDespiteHolds(archive, archive.list().getLast().id());
         repair(new RepairRanges(lost, URI, null, false, false, true, false));
         BackupSummary full = archive.list().getFirst();
         long earlier = full.asOf() - 1000;

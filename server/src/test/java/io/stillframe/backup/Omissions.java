@@ -21,12 +21,16 @@ final class Omissions {
     static boolean tryPlant(Archive archive, String clusterId, long timestamp) {
         return tryReplace(archive, clusterId, timestamp, (backup, spec, versions) -> {
             History.backUpExactly(archive, spec, without(timestamp, versions));
-            // An error heeds no hold, and leaves each as it was.
-            List<Hold> holds = archive.deletions().holds(0);
-            holds.forEach(hold -> archive.release(hold.reader()));
-            archive.deletions().delete(Set.of(backup.id()), Long.MAX_VALUE, Runnable::run);
-            holds.forEach(hold -> archive.hold(hold.reader(), hold.clusterId(), hold.from(), hold.expiresAt()));
+            deleteDespiteHolds(archive, backup.id());
         });
+    }
+
+    /** As if they had expired. Each is left as it was. */
+    static void deleteDespiteHolds(Archive archive, String id) {
+        List<Hold> holds = archive.deletions().holds(0);
+        holds.forEach(hold -> archive.release(hold.reader()));
+        archive.deletions().delete(Set.of(id), Long.MAX_VALUE, Runnable::run);
+        holds.forEach(hold -> archive.hold(hold.reader(), hold.clusterId(), hold.from(), hold.expiresAt()));
     }
 
     /** The same for an export that read the version, and had it confirmed, but lost it on the way to its file. */
