@@ -101,6 +101,8 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
     private List<BackupSummary> present(List<String> ids, Map<String, Manifest> found) {
         Set<BackupSummary> backups = new TreeSet<>(BackupSummary.OLDEST_FIRST);
         found.values().forEach(backup -> backups.add(inventory.manifests().summaryOf(backup)));
+        // The first round may begin before the chain's full, and what replaced that part of it may have been pruned.
+        long fullAsOf = backups.stream().filter(BackupSummary::startsChain).mapToLong(BackupSummary::asOf).max().orElse(Long.MIN_VALUE);
         View view = null;
         for (String id : ids.stream().filter(id -> !found.containsKey(id)).toList()) {
             RoundId round = RoundId.parse(id);
@@ -109,16 +111,16 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
             }
             // The rounds are in order, so the first one's scope has all.
             view = view != null ? view : view(Scope.since(round.from()));
-            backups.addAll(replacing(round, view));
+            backups.addAll(replacing(round, Math.max(round.from(), fullAsOf), view));
         }
         return List.copyOf(backups);
     }
 
-    private static List<BackupSummary> replacing(RoundId round, View view) {
+    private static List<BackupSummary> replacing(RoundId round, long from, View view) {
         List<BackupSummary> wider =
-                view.fitFor(Purpose.READING.barring(Standing.OTHER_KEY)).standingInFor(round);
+                view.fitFor(Purpose.READING.barring(Standing.OTHER_KEY)).standingInFor(round, from);
         // One with a later key may have replaced it, or one that cannot be read. The caller must hear of either.
-        wider = wider.isEmpty() ? view.fitFor(Purpose.READING).standingInFor(round) : wider;
+        wider = wider.isEmpty() ? view.fitFor(Purpose.READING).standingInFor(round, from) : wider;
         if (wider.isEmpty()) {
             view.contents().requireNoneUnreadable();
             throw Manifests.noSuchBackup(round.toString());

@@ -90,14 +90,14 @@ final class Line {
         return new Route(links, links.getLast().asOf());
     }
 
-    /** As {@link #following} from a round's start, with only the incrementals that overlap it and are of a higher level. */
-    List<BackupSummary> widerThan(RoundId round) {
+    /** As {@link #following} from a time in a round, with only the incrementals that overlap it and are of a higher level. */
+    List<BackupSummary> widerThan(RoundId round, long from) {
         StartIndex wider = above.computeIfAbsent(
                 round.level(),
                 level -> new StartIndex(allIncrementals.stream()
                         .filter(backup -> RoundId.levelOf(backup.id()) > level)
                         .toList()));
-        return follow(wider, round.from(), round.asOf() - 1);
+        return follow(wider, from, round.asOf() - 1);
     }
 
     /** Incrementals that together hold every change after one time and up to another. Empty if there are none. */

@@ -110,13 +110,20 @@ final class RestorableTimes {
 
     /** Wider backups that together hold all of the round's window. Empty if there are none. */
     List<BackupSummary> replacing(RoundId round) {
-        List<BackupSummary> wider = furthestOfLines(round.clusterId(), line -> line.widerThan(round));
+        return replacing(round, round.from());
+    }
+
+    private List<BackupSummary> replacing(RoundId round, long from) {
+        List<BackupSummary> wider = furthestOfLines(round.clusterId(), line -> line.widerThan(round, from));
         return !wider.isEmpty() && wider.getLast().asOf() >= round.asOf() ? wider : List.of();
     }
 
-    /** What to read in place of a deleted round. One of the {@link EmptyRounds} gives way to a longer one of its own level. */
-    List<BackupSummary> standingInFor(RoundId round) {
-        List<BackupSummary> wider = replacing(round);
+    /**
+     * What to read in place of a deleted round, for its changes after {@code from}. One of the {@link EmptyRounds} gives way
+     * to a longer one of its own level.
+     */
+    List<BackupSummary> standingInFor(RoundId round, long from) {
+        List<BackupSummary> wider = replacing(round, from);
         return !wider.isEmpty()
                 ? wider
                 : backupsOf(round.clusterId()).reversed().stream()

@@ -181,6 +181,19 @@ class FoldedRoundsTest {
     }
 
     @Test
+    void aHeldChainOpensAgainOnceThePartOfItsRoundBeforeItsFullIsPruned() {
+        history.backUp(archive, History.full(180));
+        List<String> chain = archive.chain(240L).ids();
+        archive.hold("restore", History.CLUSTER, 180, 1000);
+        history.backUp(archive, History.incremental(100, 170), History.incremental(170, 250));
+        assertThat(History.fold(archive, 250)).contains(round(0, 150, 200).id());
+        assertThat(History.prune(archive, History.CLUSTER, 250)).contains(History.incremental(100, 170).id());
+
+        assertThat(History.drain(archive.liveKeys(archive.chain(chain, 240), Span.ALL)))
+                .isEqualTo(history.stateAt(240));
+    }
+
+    @Test
     void aFollowerThatLosesItsRoundsGetsTheSameChanges() {
         List<String> ids = List.of(round(0, 150, 200).id());
         List<Version> changes =
