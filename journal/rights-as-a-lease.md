@@ -9,8 +9,8 @@ voters. Followers [confirm](confirmed-reads.md) each answer, so a lease rests on
 
 A node starts without a lease. Each request reads the clock, since after a pause requests can run before any timer.
 
-A withdrawal is answered once every node has it, or has lost its lease. The leader counts a silent node's 15 s from the last answer that it can have had: to its own report, through
-any voter, or from an earlier leader. So a node that has long been dead delays nothing. Nor does a new user, who has no rights to lose.
+A change is answered once every node has it, or has lost its lease. The leader counts a silent node's 15 s from the last answer that it can have had: to its own report, through
+any voter, or from an earlier leader. So a node that has long been dead delays nothing. A new user waits too, since [a silent node would refuse it for good](bugs/cut-off-node-answers-noperm-to-a-new-user.md).
 
 ## A pause that the clock misses
 

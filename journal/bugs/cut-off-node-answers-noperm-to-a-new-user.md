@@ -14,4 +14,7 @@
 
 **Cost.** At such a node, a user that really is revoked gets `UNAVAILABLE` too, and the audit log has no refusal for it.
 
-**Left.** Until the lease ends, for up to 15 s, the node goes by the old rights, and a client that asks it can get `NOPERM`. `user set` names that node, and the manual states the bound.
+**Found again** by the simulator's `free` scenario, in five of its first 230 seeds. Until its lease ended, for up to 15 s, the node still went by the old rights. `user set`
+waited for that only if the user existed, since a new one has no rights to lose. So it returned, and the user's first requests got `NOPERM`, against the manual.
+It now waits for a new user too, which costs up to 15 s just after a node has fallen silent.
+The test is `UsersTest.aNewUserWaitsForTheLeaseOfASilentNodeButNoChangeWaitsForALongDeadOne`, which had pinned the quick answer.

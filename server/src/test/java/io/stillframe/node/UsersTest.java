@@ -90,16 +90,13 @@ class UsersTest {
     }
 
     @Test
-    void neitherANewUserNorARevocationBesideALongDeadNodeWaitsForALease() {
+    void aNewUserWaitsForTheLeaseOfASilentNodeButNoChangeWaitsForALongDeadOne() {
         TestNode dead = cluster.nodes.stream()
                 .filter(node -> node.id() != cluster.status().metaLeader())
                 .findFirst()
                 .orElseThrow();
         dead.kill();
-        assertThat(timeOf(SET_ANN)).isLessThan(Duration.ofSeconds(5));
-
-        cluster.runFor(UserCalls.RIGHTS_LEASE);
-
+        assertThat(timeOf(SET_ANN)).isGreaterThan(UserCalls.RIGHTS_LEASE.minusSeconds(2));
         assertThat(timeOf(new RevokeUser("ann"))).isLessThan(Duration.ofSeconds(1));
     }
 

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Changes the named users. They are part of the settings, and so reach each node with the answer to its report. A withdrawal
+/** Changes the named users. They are part of the settings, and so reach each node with the answer to its report. A change
  * is answered only once every node has it, or has lost its lease on the former rights. */
 final class UserCommands {
     /** They are stored and sent as one piece. */
@@ -92,7 +92,7 @@ final class UserCommands {
         if (Json.toBytes(next.users()).length > BYTES_MAX) {
             throw refusal("the users' names and prefixes would take over 1 MiB; give fewer or shorter prefixes");
         }
-        return change(next, leader.settings().users().containsKey(name));
+        return change(next);
     }
 
     private CompletableFuture<UserChanged> revoke(RevokeUser call) {
@@ -100,16 +100,14 @@ final class UserCommands {
         if (!leader.settings().users().containsKey(name)) {
             throw refusal("there is no user " + name + "; see `stillframe user list`");
         }
-        return change(leader.settings().withUser(name, User.REVOKED), true);
+        return change(leader.settings().withUser(name, User.REVOKED));
     }
 
-    private CompletableFuture<UserChanged> change(Settings next, boolean mayWithdraw) {
+    private CompletableFuture<UserChanged> change(Settings next) {
         return leader.change(next).thenCompose(_ -> {
             // Later renewals bring the change with them.
             Map<Integer, Long> leaseEnds = new HashMap<>();
-            if (mayWithdraw) {
-                lacking(next.version()).forEach(node -> leaseEnds.put(node, leaseEndNanos(node)));
-            }
+            lacking(next.version()).forEach(node -> leaseEnds.put(node, leaseEndNanos(node)));
             CompletableFuture<UserChanged> answer = new CompletableFuture<>();
             return spread(next.version(), REPORTS_MAX).thenCompose(_ -> {
                 outwait(next.version(), leaseEnds, answer);
