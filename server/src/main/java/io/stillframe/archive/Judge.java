@@ -102,7 +102,11 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
         Set<BackupSummary> backups = new TreeSet<>(BackupSummary.OLDEST_FIRST);
         found.values().forEach(backup -> backups.add(inventory.manifests().summaryOf(backup)));
         // The first round may begin before the chain's full, and what replaced that part of it may have been pruned.
-        long fullAsOf = backups.stream().filter(BackupSummary::startsChain).mapToLong(BackupSummary::asOf).max().orElse(Long.MIN_VALUE);
+        long fullAsOf = backups.stream()
+                .filter(BackupSummary::startsChain)
+                .mapToLong(BackupSummary::asOf)
+                .max()
+                .orElse(Long.MIN_VALUE);
         View view = null;
         for (String id : ids.stream().filter(id -> !found.containsKey(id)).toList()) {
             RoundId round = RoundId.parse(id);

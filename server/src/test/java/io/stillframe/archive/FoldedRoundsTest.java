@@ -187,7 +187,8 @@ class FoldedRoundsTest {
         archive.hold("restore", History.CLUSTER, 180, 1000);
         history.backUp(archive, History.incremental(100, 170), History.incremental(170, 250));
         assertThat(History.fold(archive, 250)).contains(round(0, 150, 200).id());
-        assertThat(History.prune(archive, History.CLUSTER, 250)).contains(History.incremental(100, 170).id());
+        assertThat(History.prune(archive, History.CLUSTER, 250))
+                .contains(History.incremental(100, 170).id());
 
         assertThat(History.drain(archive.liveKeys(archive.chain(chain, 240), Span.ALL)))
                 .isEqualTo(history.stateAt(240));

@@ -70,7 +70,7 @@ final class Backups {
     static Archive openCopyOf(MemoryDestination destination) {
         MemoryDestination copy = new MemoryDestination();
         copy.files().putAll(destination.files());
-        return new Archive(copy, null);
+        return KeyFiles.open(copy);
     }
 
     /** Returns the state that the chain gives. */

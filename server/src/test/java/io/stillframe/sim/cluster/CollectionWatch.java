@@ -10,20 +10,15 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSummary;
-import io.stillframe.archive.format.EncryptionKey;
-import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.RoundId;
-import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks at a collection at every change of its log or its manifests. Whatever is listed can be restored at that very instant, and
@@ -78,14 +73,8 @@ final class CollectionWatch {
         return newestRound;
     }
 
-    /** The archive that opens all that is encrypted, if anything is. */
     Archive withPresentKey() {
-        String keyId = presentKeyId();
-        return new Archive(files, keyId == null ? null : KeyFiles.withId(keyId));
-    }
-
-    boolean hasKey(String keyFile) {
-        return EncryptionKey.read(Path.of(keyFile)).id().equals(presentKeyId());
+        return KeyFiles.open(files);
     }
 
     /** In place of {@link #judge}, where the history knows of every restore. */
@@ -165,15 +154,10 @@ final class CollectionWatch {
 
     private void requireEncryptedIfKeyed(String name) {
         byte[] content = files.files().get(name);
-        if (name.matches(".*\\.(data|catalog|pieces)") && presentKeyId() != null) {
+        if (name.matches(".*\\.(data|catalog|pieces)") && KeyFiles.of(files) != null) {
             assertThat(content[content.length - ENCRYPTED_FLAG_FROM_END])
                     .as("whether it is encrypted")
                     .isOne();
         }
-    }
-
-    private @Nullable String presentKeyId() {
-        Identity identity = new CollectionLog(files).identity();
-        return identity == null ? null : identity.keyId();
     }
 }

@@ -3,7 +3,6 @@ package io.stillframe.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -15,11 +14,7 @@ import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
-import io.stillframe.meta.DiskUse;
-import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.StillframeException;
-import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +22,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Users write under continuous backup, through faults. Meanwhile an operator rolls a prefix back again and again,
@@ -35,19 +29,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContinuousScenario {
     private static final Duration FAULTY_PERIOD = Duration.ofSeconds(40);
-    /** Nodes still take writes, but may no longer hold history back. */
-    private static final DiskUse NEARLY_FULL = new DiskUse(1L << 40, 3L << 29);
-
-    private static final int PLAIN = -1;
 
     private final Simulator simulator;
     private final World world;
     private final List<Host> hosts;
     private final Terminal terminal;
     private final CollectionWatch watch;
+    private final KeyChanges keys;
     private final boolean deletes;
     private final List<CollectionWatch.Replacement> replacements = new ArrayList<>();
-    private int key;
     private boolean mayHaveGaps;
     private boolean healed;
 
@@ -61,7 +51,7 @@ public final class ContinuousScenario {
         terminal = new Terminal(world);
         watch = new CollectionWatch(world);
         deletes = simulator.chance(0.4);
-        key = simulator.chance(0.5) ? PLAIN : 0;
+        keys = new KeyChanges(world, terminal, simulator.chance(0.5) ? KeyChanges.PLAIN : 0);
     }
 
     public void run() {
@@ -84,6 +74,7 @@ public final class ContinuousScenario {
         Jobs jobs = new Jobs(simulator, terminal, nemesis);
         simulator.after(FAULTY_PERIOD.toNanos(), () -> {
             nemesis.heal();
+            keys.heal();
             reshaper.stop();
             users.forEach(Application::stop);
             healed = true;
@@ -112,9 +103,9 @@ public final class ContinuousScenario {
     private void doSomething(Jobs jobs, long earlier) {
         int choice = simulator.random().nextInt(20);
         if (choice == 0) {
-            changeKey();
+            keys.changeKey();
         } else if (choice == 1) {
-            fillADiskForAWhile();
+            new FullDisks(simulator, terminal, hosts).fillOneForAWhile();
         } else {
             replace(jobs, earlier);
         }
@@ -139,7 +130,7 @@ public final class ContinuousScenario {
         terminal.call(new ScheduleCalls.CreateSchedule(
                 1,
                 Schedules.URI,
-                keyFile(key),
+                keys.keyFile(),
                 simulator.pick(List.of("*/30 * * * * *", "0 0 29 2 *")),
                 simulator.pick(List.of("*/12 * * * * *", "0 * * * * *")),
                 simulator.pick(List.of(0L, Duration.ofMinutes(1).toNanos())),
@@ -171,57 +162,6 @@ public final class ContinuousScenario {
         replacements.add(new CollectionWatch.Replacement(before, now()));
     }
 
-    /** An outage may refuse it after it has had its effect. The operator then does not always repeat it. */
-    private void changeKey() {
-        if (key + 1 == KeyFiles.COUNT) {
-            return;
-        }
-        if (key == PLAIN) {
-            // As a metadata leader of 0.6.0 can, until it is upgraded.
-            MixedCollections.giveFirstKey(world.scheduleDestination().withoutFaults(), KeyFiles.path(++key));
-            simulator.count("starts of encryption");
-            return;
-        }
-        ScheduleCalls.ChangeKey call = new ScheduleCalls.ChangeKey(Schedules.URI, keyFile(key), KeyFiles.path(key + 1));
-        while (!tryCall(call)) {
-            if (watch.hasKey(KeyFiles.path(key + 1)) && simulator.chance(0.5)) {
-                simulator.count("changes of key without an answer");
-                break;
-            }
-            simulator.runFor(Duration.ofMillis(300));
-        }
-        simulator.count("changes of key");
-        key++;
-    }
-
-    private boolean tryCall(Call<?> call) {
-        boolean wasHealed = healed;
-        try {
-            terminal.call(call);
-            return true;
-        } catch (StillframeException refusal) {
-            if (wasHealed) {
-                throw refusal;
-            }
-            return false;
-        }
-    }
-
-    /** No replacement runs meanwhile, since that would rightly fail. */
-    private void fillADiskForAWhile() {
-        simulator.count("nearly full disks");
-        Host host = simulator.pick(hosts);
-        SimDisk disk = host.disk();
-        disk.use = NEARLY_FULL;
-        simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofSeconds(2), Duration.ofSeconds(10))));
-        disk.use = SimDisk.ROOMY;
-        host.disk().use = SimDisk.ROOMY;
-        while (terminal.call(new Admin.GetStatus()).nodes().stream()
-                .anyMatch(node -> node.live() && node.disk().nearlyFull())) {
-            simulator.runFor(Duration.ofMillis(500));
-        }
-    }
-
     /** Most often at the worst moment: an incremental has checked its parent, and is about to get its manifest or its entry. */
     private void maybeDelete(MemoryDestination.Operation operation, String name) {
         boolean isWriting = CollectionWatch.changesBackups(operation, name);
@@ -251,9 +191,5 @@ public final class ContinuousScenario {
 
     private long now() {
         return terminal.await("the time", AsyncClient::now);
-    }
-
-    private static @Nullable String keyFile(int number) {
-        return number == PLAIN ? null : KeyFiles.path(number);
     }
 }

@@ -27,6 +27,9 @@ public enum Extra {
     /** A schedule, which may be continuous and may merge its fulls, with every backup restored as it appears. */
     SCHEDULE(Moments::new),
     STANDBY(StandbyCluster::new),
+    /** The schedule encrypts its backups. */
+    KEY_CHANGES(KeyChanges::new),
+    FULL_DISKS(FullDisks::new),
     NAMED_USER(NamedUser::new),
     REPAIR(QuietRepair::new);
 
@@ -51,7 +54,7 @@ public enum Extra {
         double share = simulator.pick(List.of(0.4, 0.6, 0.9));
         Set<Extra> chosen = EnumSet.complementOf(EnumSet.of(LARGE_VALUES));
         chosen.removeIf(_ -> !simulator.chance(share));
-        if (chosen.contains(STANDBY)) {
+        if (chosen.contains(STANDBY) || chosen.contains(KEY_CHANGES)) {
             chosen.add(SCHEDULE);
         }
         return chosen;

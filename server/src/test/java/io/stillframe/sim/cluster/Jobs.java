@@ -7,6 +7,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +28,18 @@ final class Jobs {
     private final Simulator simulator;
     private final Terminal terminal;
     private final Nemesis nemesis;
+    private final List<String> excuses = new ArrayList<>(EXCUSES);
     private boolean calm;
 
     Jobs(Simulator simulator, Terminal terminal, Nemesis nemesis) {
         this.simulator = simulator;
         this.terminal = terminal;
         this.nemesis = nemesis;
+    }
+
+    /** One more reason, which some feature brings with it. */
+    void excuse(String reason) {
+        excuses.add(reason);
     }
 
     /** From now on, every job must complete. */
@@ -87,7 +94,7 @@ final class Jobs {
     }
 
     private String excuseIn(String error) {
-        return EXCUSES.stream()
+        return excuses.stream()
                 .filter(excuse -> !calm && error.contains(excuse))
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("A job failed for no good reason: " + error));

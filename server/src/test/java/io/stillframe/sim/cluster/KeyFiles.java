@@ -1,6 +1,10 @@
 package io.stillframe.sim.cluster;
 
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.log.CollectionLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -9,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keys for simulated nodes, which read real files. Their paths are in messages, so every run has the same ones. */
 public final class KeyFiles {
@@ -22,12 +27,23 @@ public final class KeyFiles {
         return PATHS.get(number).toString();
     }
 
-    static EncryptionKey withId(String keyId) {
+    /** The file of the collection's present key, if it has one. */
+    static @Nullable String of(MemoryDestination collection) {
+        Identity identity = new CollectionLog(collection.withoutFaults()).identity();
+        if (identity == null || identity.keyId() == null) {
+            return null;
+        }
         return PATHS.stream()
-                .map(EncryptionKey::read)
-                .filter(key -> key.id().equals(keyId))
+                .filter(path -> EncryptionKey.read(path).id().equals(identity.keyId()))
                 .findFirst()
-                .orElseThrow();
+                .orElseThrow()
+                .toString();
+    }
+
+    /** The archive that opens all that is encrypted, if anything is. */
+    static Archive open(MemoryDestination collection) {
+        String file = of(collection);
+        return new Archive(collection, file == null ? null : EncryptionKey.read(Path.of(file)));
     }
 
     /** Other processes may be reading the file, so it is moved into place. */

@@ -25,6 +25,10 @@ final class Operator {
         restores = new Restores(world, terminal, jobs);
     }
 
+    Jobs jobs() {
+        return jobs;
+    }
+
     Restores restores() {
         return restores;
     }

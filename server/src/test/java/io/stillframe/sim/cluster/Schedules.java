@@ -55,7 +55,7 @@ final class Schedules {
         ScheduleCalls.CreateSchedule create = new ScheduleCalls.CreateSchedule(
                 simulator.random().nextLong(),
                 URI,
-                null,
+                world.shape().has(Extra.KEY_CHANGES) ? KeyFiles.path(0) : null,
                 continuous ? "*/15 * * * * *" : "*/5 * * * * *",
                 continuous ? "*/12 * * * * *" : "*/2 * * * * *",
                 keep.toNanos(),

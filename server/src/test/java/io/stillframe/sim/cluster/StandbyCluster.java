@@ -71,7 +71,11 @@ final class StandbyCluster implements Activity {
 
     private void follow() {
         job = terminal.call(new JobCalls.StartStandby(new JobCalls.StartRestore(
-                simulator.random().nextLong(), Schedules.URI, null, JobCalls.NEWEST, Key.EMPTY)));
+                simulator.random().nextLong(),
+                Schedules.URI,
+                KeyFiles.of(source.scheduleDestination()),
+                JobCalls.NEWEST,
+                Key.EMPTY)));
     }
 
     private void look() {
