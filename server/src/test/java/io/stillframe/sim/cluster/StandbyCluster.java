@@ -1,5 +1,6 @@
 package io.stillframe.sim.cluster;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.format.BackupSummary;
@@ -76,6 +77,14 @@ final class StandbyCluster implements Activity {
                 KeyFiles.of(source.scheduleDestination()),
                 JobCalls.NEWEST,
                 Key.EMPTY)));
+        // Until it has chosen its backups, a change of key would rightly fail it.
+        long deadlineNanos = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
+        while (job.asOf() == 0 && source.shape().has(Extra.KEY_CHANGES)) {
+            assertThat(simulator.nowNanos()).as("No progress: the time of %s", job).isLessThan(deadlineNanos);
+            simulator.runFor(Duration.ofMillis(200));
+            job = terminal.call(new JobCalls.ShowJob(job.job()));
+            assertThat(job.state()).as("%s", job).isEqualTo(JobState.RUNNING);
+        }
     }
 
     private void look() {
