@@ -84,7 +84,10 @@ final class Prober {
         if (route == null) {
             return;
         }
-        if (route.range().voters().size() < VOTERS_MIN && !world.history().isRepairing()) {
+        // A repaired range begins with fewer, and a follower that replays its log passes through that again.
+        boolean mayHaveFewer =
+                world.history().isRepairing() || (world.history().isBeforeRepair(0) && route.leader() != host.nodeId());
+        if (route.range().voters().size() < VOTERS_MIN && !mayHaveFewer) {
             throw new AssertionError("A range has too few voters to survive a lost disk: " + route);
         }
         if (reads && simulator.chance(0.3)) {

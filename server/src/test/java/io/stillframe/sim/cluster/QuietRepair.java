@@ -4,6 +4,7 @@ import io.stillframe.backup.api.RepairCalls;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
+import io.stillframe.range.Ranges;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,8 @@ import java.util.List;
  * while schedules, feeds, a standby and an upgrade go on through the repair.
  */
 record QuietRepair(Stage stage) implements Activity {
+    private static final long METADATA_RANGE = 1;
+
     @Override
     public void settle() {
         World world = stage.world();
@@ -20,6 +23,7 @@ record QuietRepair(Stage stage) implements Activity {
         Terminal terminal = stage.terminal();
         Bank.requireNothingUnfinished(world, stage.hosts());
         setClocks();
+        awaitMetadata();
         Disaster disaster = new Disaster(simulator, terminal, stage.hosts());
         // The unsound host goes first, since it could be left alone with a replica that differs.
         disaster.victims.add(stage.unsound());
@@ -40,6 +44,42 @@ record QuietRepair(Stage stage) implements Activity {
         disaster.bringBack();
         new ReplicaCheck(world, terminal, stage.hosts()).awaitAgreement();
         world.history().endRepair(terminal.await("the time", AsyncClient::now));
+    }
+
+    /** A survivor that had missed a job's cancellation would take that job up again. */
+    private void awaitMetadata() {
+        Simulator simulator = stage.world().simulator();
+        long deadlineNanos = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
+        long due = stage.hosts().stream().mapToLong(this::metadataIndexOf).max().orElseThrow();
+        while (!haveVotersReached(due)) {
+            if (simulator.nowNanos() > deadlineNanos) {
+                throw new AssertionError("No progress: a voter of the metadata group stays behind");
+            }
+            simulator.runFor(Duration.ofMillis(200));
+        }
+    }
+
+    private boolean haveVotersReached(long index) {
+        List<Integer> voters = stage.terminal().call(new Admin.GetStatus()).metaVoters();
+        return stage.hosts().stream()
+                .filter(host -> host.nodeId() == 0 || voters.contains(host.nodeId()))
+                .allMatch(host -> metadataIndexOf(host) >= index);
+    }
+
+    private long metadataIndexOf(Host host) {
+        Ranges ranges = host.ranges();
+        if (ranges == null) {
+            return 0;
+        }
+        var replicas = ranges.replicas();
+        if (!stage.world().simulator().runUntil(replicas::isDone, Duration.ofSeconds(1))
+                || replicas.isCompletedExceptionally()) {
+            return 0;
+        }
+        return replicas.resultNow().stream()
+                .filter(replica -> replica.route().range().id() == METADATA_RANGE)
+                .mapToLong(replica -> replica.appliedIndex())
+                .sum();
     }
 
     /** The manual's first step. The faults have left them wrong, and may have taken cluster time ahead. */

@@ -1,6 +1,5 @@
 package io.stillframe.sim.cluster;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.format.BackupSummary;
@@ -11,6 +10,7 @@ import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.Simulator;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,9 @@ final class StandbyCluster implements Activity {
         // Until it has chosen its backups, a change of key would rightly fail it.
         long deadlineNanos = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
         while (job.asOf() == 0 && source.shape().has(Extra.KEY_CHANGES)) {
-            assertThat(simulator.nowNanos()).as("No progress: the time of %s", job).isLessThan(deadlineNanos);
+            assertThat(simulator.nowNanos())
+                    .as("No progress: the time of %s", job)
+                    .isLessThan(deadlineNanos);
             simulator.runFor(Duration.ofMillis(200));
             job = terminal.call(new JobCalls.ShowJob(job.job()));
             assertThat(job.state()).as("%s", job).isEqualTo(JobState.RUNNING);
