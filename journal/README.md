@@ -38,6 +38,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [No silent failure](no-silent-failure.md) | Every alert, where its metric is 0 or absent |
 | [Loaded keys open before they are backed up](keys-open-before-their-backup.md) | Which of three promises gives way after a large load |
 | [Backup keys from a command](key-commands.md) | Naming a key by its id, so that no command travels |
+| [A second copy of a collection](second-copy.md) | Whose a copy is, why it is read back, and in which order it is made |
 
 ## Restores and recovery
 
@@ -57,6 +58,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [One kind of break in history](breaks-in-history.md) | Which moments a feed, a read or a backup may use |
 | [Branches of history, and tags in timestamps](ledger-of-history.md) | Telling another history's timestamps, and the one owner of breaks |
 | [Remnants: keys outlive the replica that had them](remnants.md) | When a node may erase keys |
+| [Drills](drills.md) | A real restore into throw-away nodes, compared and timed |
 
 ## Replication and time
 
@@ -155,6 +157,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Keys that expire](expiry.md) | Deadlines that each reader judges at its own timestamp |
 | [Named users and the audit log](named-users.md) | One check for both ports, and hiding the bounds of ranges |
 | [The cost of a write](cost-of-a-write.md) | Admission by heap and disk |
+| [Sealed outcomes on the serving path](sealed-outcomes.md) | What replaced the five meanings of one answer, and where errors' words are read |
 | [Transactions that a reconnecting library cuts](cut-transactions.md) | Refusing what a Redis library sends after it reconnects |
 | [Revoked certificates](revoked-certificates.md) | Why an overdue list stops nothing |
 
@@ -199,3 +202,4 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | The outside cases on 0.7.0: [backups](release-cases-backups.md), [nodes](release-cases-nodes.md) | Those that failed or missed their triggers, and what replaces them |
 | [The last check of 0.7.0](last-check-of-0.7.0.md) | Each promise against the clients' record |
 | [Pinning what a request costs](request-costs.md) | Counting a request's syncs, frames, thread changes and timers |
+| [Features drawn together in the simulator](features-drawn-together.md) | One seed that draws features freely, and what it found |

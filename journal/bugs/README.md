@@ -87,6 +87,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A slow standby brought back an expired key](slow-standby-brings-back-an-expired-key.md)
 - [A standby gave up sound incrementals that lay before a bad one](standby-drops-sound-incrementals.md)
 - [Loaded keys waited for a throttled export](loaded-keys-wait-for-a-throttled-export.md)
+- [A restore from an idle cluster's backups lost its round, and failed](a-restore-loses-its-empty-round.md)
+- [A restore failed under its hold, once its first round was folded and pruned](held-restore-fails-when-its-first-round-is-folded-and-pruned.md)
+- [A standby that could still go back ran its source's tiers](an-unfinalized-standby-ran-inherited-tiers.md)
 
 ## Schedules and continuous backup
 
@@ -127,6 +130,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A hold stopped pruning, and the source did not say so](a-hold-stops-pruning-unannounced.md)
 - [A schedule that never succeeded fired no alert](a-schedule-that-never-succeeds-fires-no-alert.md)
 - [A yearly schedule hid that backups had stopped](a-yearly-schedule-hides-that-backups-stopped.md)
+- [A tier kept only a damaged full, and deleted the sound ones](a-tier-keeps-only-a-damaged-full.md)
+- [A new schedule claimed a backup that it could not follow](a-new-schedule-claims-a-backup-that-it-cannot-follow.md)
+- [`backup copy --keep 6m` would have pruned a copy to six minutes](a-copy-is-pruned-to-six-minutes.md)
 
 ## Backups and collections
 
@@ -223,6 +229,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Some Redis libraries repeat increments, and run `EXEC` without its `WATCH`](redis-libraries-resend-after-a-reconnect.md)
 - [After a refused `SELECT`, a library wrote into database 0](refused-select-lets-writes-into-database-0.md)
 - [A feed made its connection's commands wait for the export throttle](feed-holds-up-its-connection.md)
+- [Three cut transactions passed the guard](cut-transactions-that-passed-the-guard.md)
+- [An `EXEC` that waited for its own node passed for a cut](a-held-exec-passes-for-a-cut.md)
 
 ## Watches and the order of reads
 
@@ -290,6 +298,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Two nodes that ended a holdover at once started it again](two-nodes-outlive-a-timeline-at-once.md)
 - [Two wrong clocks of five moved cluster time](two-wrong-clocks-of-five-move-cluster-time.md)
 - [A long outage lost restore points](long-outage-loses-restore-points.md)
+- [Wrong clocks ended holds in a collection](wrong-clocks-end-holds.md)
+- [A retention that was raised before the upgrade hid outages](a-retention-raised-before-the-upgrade-hid-outages.md)
+- **Open:** [An outage of under a minute is believed at once](short-outage-is-believed.md)
 
 ## Old disks and reboots
 
@@ -482,6 +493,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A feed's consumer never learns of new nodes](feed-consumer-never-learns-of-new-nodes.md)
 - [A cancelled rollback left versions that no feed showed](cancelled-rollback-changes-versions-that-no-feed-shows.md)
 - [A former cluster's timestamp passed for this cluster's](timestamp-of-another-history-passes.md)
+- [A feed went on from a cursor that lost nodes had given after the repair](feed-goes-on-from-a-lost-nodes-cursor.md)
 
 ## Imports
 

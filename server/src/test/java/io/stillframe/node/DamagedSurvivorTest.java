@@ -108,6 +108,9 @@ class DamagedSurvivorTest {
         for (int client = 0; client < 8; client++) {
             incrementWhileDamaged();
         }
+        // A repair finds only damage that a request has met.
+        assertThatThrownBy(() -> cluster.result(cluster.client().increment(KEY, 1)))
+                .hasMessageContaining("damaged");
 
         assertThat(repair(lost, URI, false).spans()).anyMatch(span -> span.source() == Source.BACKUP);
 
