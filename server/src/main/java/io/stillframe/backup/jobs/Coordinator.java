@@ -71,7 +71,7 @@ public final class Coordinator {
         this.inheritance = new Inheritance(term, schedules, ledger);
         this.backups = new BackupProcedure(term, store, times, ledger, chains, inheritance, schedules);
         this.restores = new RestoreProcedure(term, store, times, ledger, inheritance, schedules);
-        this.imports = new ImportProcedure(term, store, times, restores);
+        this.imports = new ImportProcedure(term, store, restores);
         this.fingerprints = new FingerprintProcedure(term, store, times);
         this.merges = new MergeProcedure(term, store, merger);
     }

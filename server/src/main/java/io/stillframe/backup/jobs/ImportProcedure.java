@@ -26,19 +26,17 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * An import: a restore whose rows come from a command instead of a collection. It is checked, fenced, opened and undone
- * by {@link RestoreProcedure}. While it works, it only keeps count of what the nodes report. See {@code journal/import.md}.
+ * like a {@link FillProcedure}. While it works, it only keeps count of what the nodes report. See {@code journal/import.md}.
  */
 final class ImportProcedure implements Procedure {
     private final Term term;
     private final JobStore store;
-    private final ReadTimes times;
     private final RestoreProcedure restores;
     private final Map<Long, ImportTally> tallies = new TreeMap<>();
 
-    ImportProcedure(Term term, JobStore store, ReadTimes times, RestoreProcedure restores) {
+    ImportProcedure(Term term, JobStore store, RestoreProcedure restores) {
         this.term = term;
         this.store = store;
-        this.times = times;
         this.restores = restores;
         term.leader()
                 .handle(
@@ -74,20 +72,20 @@ final class ImportProcedure implements Procedure {
 
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
-        RestoreFences fences = new RestoreFences(term, times, job, run);
+        RestoreFences fences = restores.load().fences(job, run);
         ImportedFile file = requireNonNull(job.order().file());
         return switch (job.phase()) {
             case PREPARING -> prepare(job, file, fences);
             case FENCING ->
-                restores.splitAndFence(
-                        job,
-                        run,
-                        fences,
-                        nodes -> completedFuture(divide(job.order().span(), file, nodes)));
+                restores.load()
+                        .splitAndFence(
+                                job,
+                                run,
+                                nodes -> completedFuture(divide(job.order().span(), file, nodes)));
             case WORKING ->
                 fences.seal()
                         .thenCompose(_ -> takeRows(job, run))
-                        .thenCompose(outcome -> restores.afterLastWrite(job.with(outcome), Phase.FINISHING));
+                        .thenCompose(outcome -> restores.load().afterLastWrite(job.with(outcome), Phase.FINISHING));
             case FOLLOWING, ERASING, UNFENCING, FINISHING, ENDED -> restores.step(job, run);
         };
     }

@@ -6,6 +6,7 @@ import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.work.Location;
 import io.stillframe.runtime.Invariants;
 import java.time.Duration;
 import java.util.List;
@@ -90,6 +91,12 @@ public record Job(
         return plan instanceof RestorePlan restore ? restore.source().cluster() : null;
     }
 
+    /** A restore's collection, which must still be the one in which it began. */
+    Location expectedCollection() {
+        String collectionId = restore().source().collectionId();
+        return collectionId == null ? order.collection() : order.collection().withId(collectionId);
+    }
+
     /** Only for a restore, which may still be preparing. */
     Following following() {
         return plan instanceof Plan.Pending pending
@@ -165,6 +172,10 @@ public record Job(
 
     Job afterSweep() {
         return new Job(id, name, order, startedAt, phase, paused, plan, outcome, true);
+    }
+
+    RuntimeException hasNoSuchStep() {
+        return Invariants.broken("job " + id + " takes no step while " + phase);
     }
 
     private <T extends Plan> T planAs(Class<T> type) {

@@ -253,7 +253,7 @@ public final class Ledger {
                             restore.id(),
                             isGated(),
                             false,
-                            RestoreProcedure.expectedAt(restore).withKeyFile(null)));
+                            restore.expectedCollection().withKeyFile(null)));
         }
     }
 

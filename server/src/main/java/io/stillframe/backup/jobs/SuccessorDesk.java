@@ -126,7 +126,7 @@ final class SuccessorDesk {
         Job restore = store.find(row.job());
         return row.collection() != null || restore == null
                 ? row.collection()
-                : RestoreProcedure.expectedAt(restore).withKeyFile(null);
+                : restore.expectedCollection().withKeyFile(null);
     }
 
     private Origin originOf(Source row) {
