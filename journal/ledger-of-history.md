@@ -13,7 +13,7 @@ A cluster's first tag is a hash of its id, so a cluster that never forks stores 
 | Fork | Steps |
 |---|---|
 | A restore from another cluster | It learns the source's branches when it is planned. Before its keys open it adds its own, and tells the live nodes. The tag changes only if another cluster has it |
-| A repair | It adds a branch with a new tag, and waits until every node has that. Only then does it set the time from which the old tag is refused, and wait again. So no survivor's stamp is refused |
+| A repair, [for each of its plans](bugs/repeated-repair-makes-no-branch.md) | It adds a branch with a new tag, and waits until every node has that. Only then does it set the time from which the old tag is refused, and wait again. So no survivor's stamp is refused |
 
 ## Options
 

@@ -11,7 +11,10 @@ import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimProcess;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client watches a balance of 100, and then reads 150. A repair brings back the 100, with its old version. */
 class WatchInRepairTest extends RepairFixture {
@@ -47,6 +50,39 @@ class WatchInRepairTest extends RepairFixture {
         assertThat(balance()).isEqualTo("100");
         assertThat(later.ask("WATCH " + BALANCE)).isEqualTo("+OK");
         assertThat(later.ask(DEBIT)).isEqualTo("*1");
+    }
+
+    /** Nodes whose addresses empty ones have taken count as lost, so the operator's list stays the same. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOnOneFromBetweenTwoRunsOfTheSameCommand(boolean firstIsCutOff) {
+        form(10);
+        place(key(100), 8, 9, 10);
+        place(BALANCE, 5, 6, 7);
+        cluster.await(() -> cluster.client.put(BALANCE, "100".getBytes(UTF_8)));
+        cluster.completed(cluster.startFull());
+        gateway = node(4).startGateway();
+        destroy(8, 9, 10);
+        RepairRanges command = new RepairRanges(lost, URI, null, false, false, true, false);
+        if (firstIsCutOff) {
+            cluster.until(() -> command, report -> "every node to learn of the repair".equals(report.waitingFor()));
+            pass(2);
+        } else {
+            repair(command);
+        }
+
+        Link between = watching();
+        cluster.await(() -> cluster.client.put(BALANCE, "150".getBytes(UTF_8)));
+        List.of(node(5), node(6), node(7)).forEach(TestNode::replaceDisk);
+        pass(30);
+        repair(command);
+
+        assertThat(balance()).isEqualTo("100");
+        assertThat(between.ask(DEBIT)).isEqualTo("*-1");
+
+        Link later = watching();
+        repair(command);
+        assertThat(later.ask(DEBIT)).as("a run that only reports").isEqualTo("*1");
     }
 
     private Link watching() {

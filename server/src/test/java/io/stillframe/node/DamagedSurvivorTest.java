@@ -9,6 +9,7 @@ import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.backup.api.RepairCalls.Source;
+import io.stillframe.history.Tags;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import java.io.IOException;
@@ -88,8 +89,11 @@ class DamagedSurvivorTest {
         }
         cluster.runFor(Duration.ofSeconds(20));
 
+        long tagBefore = presentTag();
+
         List<RepairedSpan> spans = repair(lost, URI, false).spans();
 
+        assertThat(presentTag()).isNotEqualTo(tagBefore);
         assertThat(spans).anyMatch(span -> span.source() == Source.BACKUP);
         assertThat(cluster.result(cluster.client().get(KEY)).value()).isEqualTo(value);
         assertThat(later).allMatch(key -> "written since".equals(cluster.get(key)));
@@ -97,6 +101,35 @@ class DamagedSurvivorTest {
                 "every replica",
                 () -> cluster.ranges().stream()
                         .allMatch(range -> range.replicas().size() == 1 + newNodes));
+    }
+
+    @Test
+    void damageInSeveralRangesIsGivenUpInOnePlan() throws IOException {
+        form(3);
+        Key other = Key.of("p");
+        byte[] otherValue = new byte[value.length];
+        cluster.simulator.random().nextBytes(otherValue);
+        cluster.call(new Admin.SplitRanges(List.of(Key.of("m"))));
+        cluster.result(cluster.client().put(other, otherValue));
+        List<Integer> lost = List.of(1, 2);
+        damageAndLose(3, lost);
+        saved.damageValue(cluster.nodes.indexOf(cluster.withId(3)) + 1, otherValue);
+        repair(lost, null, false);
+        for (Key key : List.of(KEY, other)) {
+            assertThatThrownBy(() -> cluster.result(cluster.client().get(key))).hasMessageContaining("damaged");
+        }
+
+        RepairRanges command = new RepairRanges(lost, URI, null, false, false, true, false);
+        cluster.eventually(
+                "a plan",
+                () -> cluster.call(command).spans().stream().anyMatch(span -> span.source() == Source.BACKUP));
+
+        assertThat(cluster.call(command).spans())
+                .filteredOn(span -> span.source() == Source.BACKUP)
+                .hasSize(2);
+        repair(lost, URI, false);
+        assertThat(cluster.result(cluster.client().get(KEY)).value()).isEqualTo(value);
+        assertThat(cluster.result(cluster.client().get(other)).value()).isEqualTo(otherValue);
     }
 
     @Test
@@ -144,6 +177,10 @@ class DamagedSurvivorTest {
         repair(lost, null, false);
 
         assertThat(cluster.result(cluster.client().get(KEY)).value()).isEqualTo(value);
+    }
+
+    private long presentTag() {
+        return cluster.result(cluster.client().put(Key.of("0"), new byte[1])) % 1000 * Tags.COUNT / 1000;
     }
 
     private void form(int nodes) throws IOException {

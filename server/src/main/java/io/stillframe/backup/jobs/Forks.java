@@ -1,7 +1,5 @@
 package io.stillframe.backup.jobs;
 
-import static java.util.stream.Collectors.joining;
-
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Renaming;
@@ -13,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,14 +88,14 @@ public record Forks(Term term) {
      * The next step of a repair's fork, if one is left. Every remaining node must have the settings before each, and after
      * the last. So they all stamp with the new tag by the time from which the lost nodes' is refused.
      *
+     * @param begunAt names the fork
      * @param now at or after every stamp so far
      */
-    public Optional<CompletableFuture<?>> advanceForRepair(List<Integer> lost, long now) {
+    public Optional<CompletableFuture<?>> advanceForRepair(long begunAt, long now) {
         if (!isOn()) {
             return Optional.empty();
         }
-        String id = idOf(
-                "repair-" + new TreeSet<>(lost).stream().map(String::valueOf).collect(joining("-")));
+        String id = idOf("repair-" + begunAt);
         List<Branch> news = branches().find(id).isEmpty()
                 ? List.of(branches().forkForRepair(id))
                 : branches().unopened().stream()

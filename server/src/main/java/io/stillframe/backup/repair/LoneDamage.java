@@ -41,14 +41,19 @@ final class LoneDamage {
                         .toList());
     }
 
-    static CompletableFuture<?> giveUp(Cluster cluster, List<Integer> nodes, Span span) {
-        List<Key> bounds = Stream.of(span.start(), span.end())
+    /** All at once, since each further plan takes a branch of history, and only so many are remembered. */
+    static CompletableFuture<?> giveUp(Cluster cluster, List<Integer> nodes, List<Span> spans) {
+        List<Key> bounds = spans.stream()
+                .flatMap(span -> Stream.of(span.start(), span.end()))
                 .filter(key -> !key.isEmpty())
+                .distinct()
                 .toList();
         CompletableFuture<?> split = bounds.isEmpty()
                 ? CompletableFuture.allOf()
                 : cluster.call(cluster.nodeId(), new Admin.SplitRanges(bounds), RepairDesk.CALL_TIMEOUT);
-        return split.thenCompose(_ -> askAll(cluster, nodes, new GiveUpUnreadable(span)));
+        return split.thenCompose(_ -> Futures.all(spans.stream()
+                .map(span -> askAll(cluster, nodes, new GiveUpUnreadable(span)))
+                .toList()));
     }
 
     private static <T> CompletableFuture<List<T>> askAll(Cluster cluster, List<Integer> nodes, Call<T> call) {

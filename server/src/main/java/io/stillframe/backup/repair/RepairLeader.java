@@ -43,6 +43,7 @@ final class RepairLeader {
     private final Refoundings refoundings;
     private final Rebuilds rebuilds;
     private final Elections elections;
+    private final Forking forking;
     private final LostTime lostTime;
     private final ClusterClock clock;
     private CompletableFuture<?> lastStep = CompletableFuture.allOf();
@@ -58,6 +59,7 @@ final class RepairLeader {
         this.refoundings = new Refoundings(term, schedules);
         this.rebuilds = new Rebuilds(term, schedules, refoundings, lostTime);
         this.elections = new Elections(term.cluster().loop());
+        this.forking = new Forking(schedules.jobs().ledger().forks());
     }
 
     CompletableFuture<RepairReport> advance(AdvanceRepair call) {
@@ -115,10 +117,9 @@ final class RepairLeader {
             if (!stopped) {
                 return preview(request.withDryRun(true), loss, planner, dead);
             }
-            Optional<CompletableFuture<?>> forking =
-                    schedules.jobs().ledger().forks().advanceForRepair(request.lost(), clock.stamp());
-            if (forking.isPresent()) {
-                return forking.get().thenApply(_ -> report(request, "every node to learn of the repair"));
+            Optional<CompletableFuture<?>> fork = forking.advance(loss.lost(), diagnosis, clock.stamp());
+            if (fork.isPresent()) {
+                return fork.get().thenApply(_ -> report(request, "every node to learn of the repair"));
             }
             boolean hasBackups = !Supply.asked(request, schedules.collections()).isEmpty();
             return areSound(planner.worthReading(hasBackups && loss.survivors().size() == 1))
@@ -213,6 +214,7 @@ final class RepairLeader {
                     schedules.jobs().restartUndoingIn(dead);
                     rebuilds.save(rows);
                     elections.onPlanned();
+                    forking.onPlanned();
                     supplied = request;
                     return report(request, rebuilds.waitingFor());
                 })
@@ -288,8 +290,7 @@ final class RepairLeader {
                 request.lost(), List.of(), List.of(), List.of(), notes, 0, "the damaged keys to be split off");
         return request.dryRun()
                 ? completedFuture(plan)
-                : LoneDamage.giveUp(term.cluster(), loss.survivors(), spans.getFirst())
-                        .thenApply(_ -> plan);
+                : LoneDamage.giveUp(term.cluster(), loss.survivors(), spans).thenApply(_ -> plan);
     }
 
     private CompletableFuture<RepairReport> conclude(RepairRanges request, Diagnosis diagnosis) {
