@@ -17,8 +17,7 @@ Only the last was built. The others are reasoning.
 | Take no writes until the outage is confirmed, as 0.7.1 did beyond 90 days | One constant to change, and "now" never lags. But a cluster without NTP would be down for ten minutes after every long outage, for keys that it may not even have |
 | Jump at once, and let lifetimes count running time | A session would outlive a real outage, and `EXPIREAT` would mean nothing. Cluster time would still be ahead for good |
 | Lag, and refuse nothing | Shows keys that have expired. A lock that is taken meanwhile ends at the jump |
-| Put every gap on probation | Without NTP, each quick reboot would refuse lifetimes for ten minutes, to guard against an error of seconds |
-| **Lag, and refuse just what depends on the outage** | Built, for gaps of over a minute |
+| **Lag, and refuse just what depends on the outage** | Built. At first only for gaps of over a minute, which [was a mistake](bugs/short-outage-is-believed.md) |
 
 ## How it works
 
@@ -26,7 +25,7 @@ A start already had a provisional state, in which cluster time moves up as more 
 most kernels' time services, the ticks of a machine that has not rebooted, an operator, or ten minutes of the same reading.
 
 No message says that a timeline lags. A node can learn a timeline from any peer's heartbeat, whose format 0.7.1 must read. So each node decides alone: it refuses
-while it has not heard that the time is settled, and any wall clock that it hears is over a minute ahead. It takes the latest clock, and not the median, since a
+while it has not heard that the time is settled, and any wall clock that it hears is over two seconds ahead. It takes the latest clock, and not the median, since a
 node with a slow clock may have heard only one peer. That also covers the older lag of a start whose clocks disagree.
 
 Conditions are evaluated when an entry is applied, where a replica's own doubt must not count. So the leader looks a write's keys up before it logs it, as it does for watches.
@@ -36,7 +35,7 @@ No write gives a lifetime meanwhile, so a key that passes cannot become doubtful
 |---|---|
 | A node keeps no clock in `/dev/shm` while it may lag | After a restart, those ticks would prove that there was no outage, and the lag would stay |
 | One kept clock refutes the wall clocks, where it took a majority | Ticks do not run ahead. A machine that missed a pause can now leave a lag, which `status` names and which destroys nothing |
-| A note that is over ten minutes old can confirm, but not refute | A stop over a weekend needs no probation. A laptop's virtual machine, whose ticks missed its sleep, still takes up the time by itself |
+| A note of the ticks on the disk can confirm, but not refute | A stop over a weekend needs no probation. A laptop's virtual machine, whose ticks missed its sleep, still takes up the time by itself |
 | It reads the kernel's maximum error, and not `STA_UNSYNC` | A time service may leave that flag set. The error is 16 s from the boot until one lowers it |
 | The systemd unit lost `ProtectClock` | That filters `adjtimex` even for reading. The node has no capability to set the clock |
 | The client does not retry this refusal | It first did, as for any `UNAVAILABLE`. Each refusal then took the whole timeout, and held up the Redis replies behind it |
@@ -59,7 +58,7 @@ The `probation` scenario judges every answer by the true time. Its first seeds f
 - A start beside one absent node, of seven or more, must wait out the 20 s that this node may have stamped beyond the saved time. A jump used to cover them. The `outage` scenario
   demanded writes within 20 s from clocks that were an hour ahead, and 26 of 100 seeds failed on that. Those seeds now get the 40 s of other wrong clocks. Jumping by just 20 s would
   have met the old limit, but expired keys on a wall clock's word.
-- Without NTP, lifetimes are refused for ten minutes after a long outage, or until `clock accept`.
+- Without NTP, lifetimes are refused for ten minutes after all machines have rebooted, or until `clock accept`.
 - Wall clocks that are set forward by a minute are followed only by drift, in 33 hours, or on `clock accept`. Times of day in `--as-of` are refused meanwhile.
 
 ## Was the old limit wrong?
@@ -74,6 +73,5 @@ The scenario never noticed that price. It now fails if cluster time is ever a se
 
 ## Left
 
-- After a reboot of all machines, an error of under a minute is [believed at once](bugs/short-outage-is-believed.md).
 - A node that still runs 0.7.1 believes the wall clocks as before, if it leads the start.
 - Clients of 0.7.1 retry the refusal until their timeout.

@@ -41,6 +41,9 @@ public interface Environment extends ClientEnvironment, Tuning {
      */
     long steadyNanos();
 
+    /** Names the steady clock's origin: processes that get the same name can compare their readings. */
+    String boot();
+
     @Override
     ServerNetwork network();
 

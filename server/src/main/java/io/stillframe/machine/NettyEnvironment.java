@@ -118,6 +118,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public String boot() {
+        return SteadyClock.BOOT;
+    }
+
+    @Override
     public boolean isWallClockSynchronised() {
         return TimeService.isSynchronised();
     }

@@ -4,11 +4,15 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
@@ -25,6 +29,9 @@ final class SteadyClock {
     static final int CLOCK_MONOTONIC = 1;
     static final int CLOCK_MONOTONIC_RAW = 4;
     static final int CLOCK_BOOTTIME = 7;
+
+    /** Where Linux does not name the boot, no other process gets this name. */
+    static final String BOOT = readBoot();
 
     private static final boolean ON_LINUX = System.getProperty("os.name").equals("Linux");
 
@@ -47,6 +54,19 @@ final class SteadyClock {
             suspendedNanos.accumulateAndGet(suspended, Math::max);
         }
         return suspendedNanos.get() + readClock.applyAsLong(CLOCK_MONOTONIC_RAW);
+    }
+
+    private static String readBoot() {
+        Path offsets = Path.of("/proc/self/timens_offsets");
+        try {
+            String id = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+            // A time namespace moves the clocks' origins.
+            return (id + (Files.exists(offsets) ? Files.readString(offsets) : ""))
+                    .strip()
+                    .replaceAll("\\s+", " ");
+        } catch (IOException _) {
+            return UUID.randomUUID().toString();
+        }
     }
 
     private static final class Libc {

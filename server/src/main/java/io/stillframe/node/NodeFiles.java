@@ -8,6 +8,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.clock.Charter;
+import io.stillframe.range.clock.TickNote;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
@@ -35,7 +36,8 @@ final class NodeFiles {
     private Loop.@Nullable Timer viewRetry;
     private volatile @Nullable ClusterView viewOnDisk;
     private volatile boolean holdsUpgrade;
-    private volatile SavedTimelines timelinesAtStart = new SavedTimelines(Identity.FORMAT, List.of(), 0, null, null);
+    private volatile SavedTimelines timelinesAtStart =
+            new SavedTimelines(Identity.FORMAT, List.of(), 0, null, null, null);
 
     // These belong to the worker.
     private @Nullable Identity identityOnDisk;
@@ -73,7 +75,10 @@ final class NodeFiles {
             UnsettledPeriod doubt,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long oldTimesEnd) {}
+            Long oldTimesEnd,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            TickNote ticks) {}
 
     NodeFiles(NodeDisk disk, Executor worker, Loop loop) {
         this.disk = disk;
@@ -239,12 +244,16 @@ final class NodeFiles {
     }
 
     CompletableFuture<Void> saveTimelines(
-            List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt, @Nullable Long oldTimesEnd) {
+            List<Charter> timelines,
+            long time,
+            @Nullable UnsettledPeriod doubt,
+            @Nullable Long oldTimesEnd,
+            @Nullable TickNote ticks) {
         return run(() -> {
                     disk.write(
                             NodeDisk.Item.TIMELINES,
                             CheckedFile.encode(
-                                    new SavedTimelines(Identity.FORMAT, timelines, time, doubt, oldTimesEnd)));
+                                    new SavedTimelines(Identity.FORMAT, timelines, time, doubt, oldTimesEnd, ticks)));
                     return timelines;
                 })
                 .thenAccept(_ -> {});

@@ -20,6 +20,7 @@ import io.stillframe.range.Ranges;
 import io.stillframe.range.WriteTrace;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClockMemo;
+import io.stillframe.range.clock.TickNote;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
@@ -238,14 +239,23 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
+    public @Nullable TickNote savedTicks() {
+        return files.timelinesAtStart().ticks();
+    }
+
+    @Override
     public ClockMemo clockMemo() {
         return new ClockMemo(config.disk()::clockMemory);
     }
 
     @Override
     public CompletableFuture<Void> saveTimelines(
-            List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt, @Nullable Long oldTimesEnd) {
-        return files.saveTimelines(timelines, time, doubt, oldTimesEnd);
+            List<Charter> timelines,
+            long time,
+            @Nullable UnsettledPeriod doubt,
+            @Nullable Long oldTimesEnd,
+            @Nullable TickNote ticks) {
+        return files.saveTimelines(timelines, time, doubt, oldTimesEnd, ticks);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Standing;
+import io.stillframe.range.clock.TickNote;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.Partners;
 import java.time.Duration;
@@ -62,7 +63,11 @@ public interface TimelinePort {
     void setClusterSize(int nodes);
 
     /** Call it once, before the node takes any frame or request. */
-    CompletableFuture<Void> resume(List<Charter> saved, ClockMemo memo);
+    CompletableFuture<Void> resume(List<Charter> saved, ClockMemo memo, @Nullable TickNote note);
+
+    /** See {@link io.stillframe.range.clock.Timelines#tickNote}. */
+    @Nullable
+    TickNote tickNote();
 
     CompletableFuture<Void> giveUpClocks();
 

@@ -192,6 +192,11 @@ final class TestNode implements NodeConfig.Listener, Environment {
     }
 
     @Override
+    public String boot() {
+        return process.boot();
+    }
+
+    @Override
     public boolean isWallClockSynchronised() {
         return process.isWallClockSynchronised();
     }

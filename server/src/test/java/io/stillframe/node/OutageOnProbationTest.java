@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
@@ -21,6 +20,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wall clocks alone expire no key at a start, and nothing is served that depends on whether they are right. */
@@ -168,16 +168,35 @@ class OutageOnProbationTest {
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("clock accept"));
     }
 
-    @Test
-    void norDoesItEndEarlyAfterRebootsOfAll() {
-        cluster.result(cluster.client().put(SESSION, ONE, Duration.ofSeconds(50)));
+    @ParameterizedTest
+    @CsvSource({"40, true", "40, false", "8, true"})
+    void aLockDoesNotEndEarlyThoughNoNodeKeptItsClock(int errorSeconds, boolean reboots) {
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.result(cluster.client().put(SESSION, ONE, Duration.ofSeconds(errorSeconds + 14)));
+        cluster.nodes.forEach(reboots ? TestNode::cutPower : TestNode::kill);
+        cluster.nodes.forEach(node -> node.disk.forgetClock());
+        setWallErrors(Duration.ofSeconds(errorSeconds));
 
-        rebootWith(Duration.ofSeconds(40));
+        start();
 
-        boolean mayBeHeld = cluster.result(
-                cluster.client().get(SESSION).handle((lock, refusal) -> refusal != null || lock.isLive()));
-        KnownIssue.expectedToFail(
-                "the lock", () -> assertThat(mayBeHeld).as("the lock").isTrue());
+        assertRefused(cluster.client().get(SESSION));
+        setWallErrors(Duration.ZERO);
+        cluster.nodes.forEach(node -> node.machine.setTimeService(true));
+        cluster.runFor(Duration.ofSeconds(3));
+        assertThat(cluster.get("session")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 7_200})
+    void containersThatLoseTheirMemoryNeedNoProbation(int stoppedSeconds) {
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.nodes.forEach(TestNode::kill);
+        cluster.nodes.forEach(node -> node.disk.forgetClock());
+        cluster.runFor(Duration.ofSeconds(stoppedSeconds));
+
+        start();
+
+        assertShowsTheWallClocks();
     }
 
     @Test

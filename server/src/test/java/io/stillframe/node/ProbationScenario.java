@@ -71,6 +71,9 @@ public final class ProbationScenario {
         off = true;
         cluster.nodes.forEach(reboots ? TestNode::cutPower : TestNode::kill);
         cluster.nodes.forEach(node -> node.machine.setTimeService(hasTimeService));
+        if (simulator.chance(0.3)) {
+            cluster.nodes.forEach(node -> node.disk.forgetClock());
+        }
         Duration outage = Duration.ofSeconds(simulator.pick(List.of(1, 30, 100, 7_200)));
         cluster.runFor(outage);
         boolean ahead = simulator.chance(0.6);
@@ -78,8 +81,9 @@ public final class ProbationScenario {
                 "FAULT off for %s; reboots %s, NTP %s, ahead %s".formatted(outage, reboots, hasTimeService, ahead));
         if (ahead) {
             simulator.count("starts with clocks that are ahead");
-            boolean hasTicks = !reboots && outage.toMinutes() < 5 && cluster.nodes.size() <= 7;
-            setWallErrors(Duration.ofSeconds(simulator.pick(List.of(hasTicks ? 20 : 90, 3 * 86_400))));
+            // Over hours, ticks drift too far to show up a small error.
+            int leastSeconds = !reboots && outage.toHours() > 0 ? 40 : 10;
+            setWallErrors(Duration.ofSeconds(simulator.pick(List.of(leastSeconds, 40, 90, 3 * 86_400))));
         }
 
         TestNode last = simulator.pick(cluster.nodes);

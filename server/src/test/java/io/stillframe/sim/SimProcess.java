@@ -21,6 +21,7 @@ public final class SimProcess implements Environment {
     private final Simulator simulator;
     private final SimMachine machine;
     private long clockOriginNanos;
+    private final String boot;
     private final int rangeLoops;
     private final List<Consumer<Boolean>> whenEnded = new ArrayList<>();
     private final Map<String, Long> stalledUntilNanos = new LinkedHashMap<>();
@@ -37,6 +38,7 @@ public final class SimProcess implements Environment {
         this.machine = machine;
         // As with System.nanoTime, the origin may be anywhere, so code that treats 0 as "never" is caught.
         clockOriginNanos = machine.clockOrigin(simulator.random().nextLong(-1L << 56, 1L << 56));
+        boot = machine.name() + " " + clockOriginNanos;
         network = simulator.network().attach(this);
         rangeLoops = simulator.chooseRangeLoops();
     }
@@ -76,6 +78,11 @@ public final class SimProcess implements Environment {
     @Override
     public long steadyNanos() {
         return clockOriginNanos + machine.elapsedNanos();
+    }
+
+    @Override
+    public String boot() {
+        return boot;
     }
 
     @Override

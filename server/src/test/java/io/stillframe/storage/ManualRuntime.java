@@ -90,6 +90,11 @@ final class ManualRuntime implements Environment, Loop {
     }
 
     @Override
+    public String boot() {
+        return "manual";
+    }
+
+    @Override
     public long steadyNanos() {
         return nanoTime();
     }

@@ -3,6 +3,7 @@ package io.stillframe.meta.time;
 import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClockMemo;
+import io.stillframe.range.clock.TickNote;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +24,16 @@ public interface SavedTimelines {
     @Nullable
     Long savedOldTimesEnd();
 
+    @Nullable
+    TickNote savedTicks();
+
     ClockMemo clockMemo();
 
     /** Completes on the control loop, once they are on disk. */
     CompletableFuture<Void> saveTimelines(
-            List<Charter> timelines, long time, @Nullable UnsettledPeriod doubt, @Nullable Long oldTimesEnd);
+            List<Charter> timelines,
+            long time,
+            @Nullable UnsettledPeriod doubt,
+            @Nullable Long oldTimesEnd,
+            @Nullable TickNote ticks);
 }

@@ -222,7 +222,7 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
         return isAhead(wallTime()) ? Math.min(leadNanos, credit.dueJumpNanos()) : 0;
     }
 
-    /** Whether the wall clocks show a long outage for which there is no other witness yet. A new cluster has none. */
+    /** Whether the wall clocks show an outage for which there is no other witness yet. A new cluster has none. */
     private boolean holdsOutageBack() {
         return !binding().isEmpty()
                 && believesWallClocks()

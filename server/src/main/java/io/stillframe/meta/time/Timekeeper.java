@@ -15,6 +15,7 @@ import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Standing;
+import io.stillframe.range.clock.TickNote;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.range.clock.WallLead;
 import io.stillframe.runtime.Futures;
@@ -93,6 +94,7 @@ public final class Timekeeper {
     private List<Charter> saved;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
     private long savedTime;
+    private @Nullable TickNote savedTicks;
     private boolean changing;
     private boolean hadNeed;
     private long nextTurnNanos;
@@ -134,7 +136,8 @@ public final class Timekeeper {
         saved = disk.savedTimelines();
         doubt = new TimeDoubt(cluster, disk.savedDoubt(), () -> write(saved));
         timelines.clock().observe(disk.savedTime());
-        timelines.resume(saved, disk.clockMemo());
+        savedTicks = disk.savedTicks();
+        timelines.resume(saved, disk.clockMemo(), savedTicks);
         nextTurnNanos = cluster.loop().nanoTime();
         unmeasuredNanos = nextTurnNanos;
         savedTime = disk.savedTime();
@@ -172,7 +175,7 @@ public final class Timekeeper {
         if (saving.isDone() && !standing.binding().isEmpty()) {
             save(standing.binding());
         }
-        if (!saved.isEmpty() && saving.isDone() && timelines.clock().now() - savedTime > TIME_SAVE.toNanos()) {
+        if (!saved.isEmpty() && saving.isDone() && isTimeToSave()) {
             write(saved);
         }
         noteEndOfOldTimes(standing);
@@ -256,6 +259,12 @@ public final class Timekeeper {
         return warnings;
     }
 
+    private boolean isTimeToSave() {
+        TickNote ticks = timelines.tickNote();
+        return timelines.clock().now() - savedTime > TIME_SAVE.toNanos()
+                || (ticks != null && (savedTicks == null || !savedTicks.boot().equals(ticks.boot())));
+    }
+
     /** No node runs 0.7.0 any more, and none was further ahead of cluster time than twice the widest bounds. */
     private void noteEndOfOldTimes(Standing standing) {
         if (oldTimesEnd != null || !cluster.has(Feature.NO_OLDER_NODES) || !standing.measured()) {
@@ -306,9 +315,8 @@ public final class Timekeeper {
     }
 
     private Credit credit(Standing standing) {
-        long outageNanosMax = standing.dueJumpNanos() > 0
-                ? Long.MAX_VALUE
-                : Math.max(WallLead.SHORT_OUTAGE.toNanos(), jumpNanosMax());
+        long outageNanosMax =
+                standing.dueJumpNanos() > 0 ? Long.MAX_VALUE : Math.max(WallLead.LAG_MIN.toNanos(), jumpNanosMax());
         return new Credit(dueJumpNanos(standing), jumpNanosMax(), outageNanosMax);
     }
 
@@ -509,6 +517,8 @@ public final class Timekeeper {
     private void write(List<Charter> binding) {
         saved = binding;
         savedTime = Math.max(savedTime, timelines.clock().now());
-        saving = disk.saveTimelines(binding, savedTime, doubt.seen(), oldTimesEnd);
+        TickNote ticks = timelines.tickNote();
+        savedTicks = ticks == null ? savedTicks : ticks;
+        saving = disk.saveTimelines(binding, savedTime, doubt.seen(), oldTimesEnd, savedTicks);
     }
 }

@@ -18,17 +18,7 @@ public final class ClockMemo {
     /** Nothing steers the clock meanwhile, so after longer the wall clocks know better. */
     private static final long AGE_NANOS_MAX = Duration.ofMinutes(10).toNanos();
 
-    record Kept(long timeline, long floor, MemberClock clock) {
-        boolean isFresh(long nowNanos) {
-            return nowNanos - clock.steeredNanos() <= AGE_NANOS_MAX;
-        }
-
-        /** The latest time that it can stand for, however old it is. */
-        long latestAt(long nowNanos) {
-            long time = clock.read(clock.steeredNanos());
-            return new Bounds(time, time, clock.steeredNanos()).latestAt(nowNanos);
-        }
-    }
+    record Kept(long timeline, long floor, MemberClock clock) {}
 
     private final Supplier<ByteBuffer> memory;
 
@@ -44,7 +34,8 @@ public final class ClockMemo {
             return null;
         }
         Kept kept = new Kept(in.getLong(), in.getLong(), MemberClock.readFrom(in));
-        return nowNanos - kept.clock().steeredNanos() >= 0 ? kept : null;
+        long ageNanos = nowNanos - kept.clock().steeredNanos();
+        return ageNanos >= 0 && ageNanos <= AGE_NANOS_MAX ? kept : null;
     }
 
     /** Call it before anyone hears of the change. A process that dies halfway leaves no clock. */

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 
 /**
  * Whether cluster time may have yet to take up an outage. That is so while this node does not know the time to be settled,
- * and some node's wall clock is far ahead of it. Each node works that out from its own readings, so that none can serve by a
+ * and some node's wall clock is ahead of it. Each node works that out from its own readings, so that none can serve by a
  * new timeline before it has heard that it lags. See {@code journal/outage-on-probation.md}.
  */
 final class PossibleLag {
@@ -17,7 +17,6 @@ final class PossibleLag {
 
     private final Map<Integer, Sample> samples = new TreeMap<>();
     private boolean settled;
-    private boolean suspected;
 
     void hear(int node, long wallNanos, long nowNanos) {
         if (!settled) {
@@ -37,9 +36,6 @@ final class PossibleLag {
         long latest = samples.values().stream()
                 .mapToLong(sample -> sample.wallNanos() + (nowNanos - sample.atNanos()))
                 .reduce(clusterTime, Math::max);
-        // Clocks that are set right may still show a short outage, which is then about to be taken up.
-        Duration least = suspected ? WallLead.TOLERANCE.multipliedBy(2) : WallLead.SHORT_OUTAGE;
-        suspected = latest - clusterTime > least.toNanos();
-        return suspected ? OptionalLong.of(latest) : OptionalLong.empty();
+        return latest - clusterTime > WallLead.LAG_MIN.toNanos() ? OptionalLong.of(latest) : OptionalLong.empty();
     }
 }

@@ -47,8 +47,7 @@ public final class Timelines {
     private boolean resumed;
     private @Nullable MemberClock givenUp;
 
-    /** A memo that is too old to keep time by, but still shows how long this node was stopped. */
-    private ClockMemo.@Nullable Kept stale;
+    private @Nullable TickNote lastRun;
 
     public Timelines(int self, Environment environment, ClusterClock clock) {
         this.self = self;
@@ -57,18 +56,15 @@ public final class Timelines {
     }
 
     /** Takes up the timelines that bound this node when it last ran, and its clock if the memo still has that. */
-    public void resume(List<Charter> saved, ClockMemo newMemo) {
+    public void resume(List<Charter> saved, ClockMemo newMemo, @Nullable TickNote note) {
+        lastRun = note;
         saved.forEach(this::bind);
         ClockMemo.Kept kept = newMemo.read(environment.steadyNanos());
         Timeline timeline = kept == null ? null : binding.get(kept.timeline());
         if (kept != null && timeline != null && timeline.charter().members().contains(self)) {
-            if (kept.isFresh(environment.steadyNanos())) {
-                timeline.setOwnClock(kept.clock());
-                establish(timeline.charter(), kept.floor());
-                resumed = true;
-            } else {
-                stale = kept;
-            }
+            timeline.setOwnClock(kept.clock());
+            establish(timeline.charter(), kept.floor());
+            resumed = true;
         }
         memo = newMemo;
         remember();
@@ -93,9 +89,16 @@ public final class Timelines {
         return givenUp == null ? 0 : givenUp.read(environment.steadyNanos());
     }
 
-    /** The latest time that the ticks since this node last ran allow, or 0. It can confirm wall clocks, but not refute them. */
+    /** The latest time that the ticks since this node last ran allow, or 0. */
     public long latestByTicks() {
-        return stale == null ? 0 : stale.latestAt(environment.steadyNanos());
+        return lastRun == null ? 0 : lastRun.latestAt(environment.boot(), environment.steadyNanos());
+    }
+
+    /** Null unless this node knows cluster time, and that does not lag. Any thread may call this. */
+    public @Nullable TickNote tickNote() {
+        return clock.isOrdered() && clock.mayStampWrites() && !clock.mayLag()
+                ? new TickNote(environment.boot(), environment.steadyNanos(), clock.now())
+                : null;
     }
 
     /** From now on wall clocks do not set cluster time, so it has no outage to take up. */

@@ -10,8 +10,8 @@ public final class WallLead {
     /** A larger difference is believed once it has stayed the same for this long. */
     public static final Duration PROBATION = Duration.ofMinutes(10);
 
-    /** After reboots, wall clocks that show no longer an outage are believed at once. */
-    public static final Duration SHORT_OUTAGE = Duration.ofMinutes(1);
+    /** Clocks that are each within the tolerance can differ by this much, so no smaller lead is taken for an outage. */
+    public static final Duration LAG_MIN = TOLERANCE.multipliedBy(2);
 
     private long nanos;
     private long sinceNanos;

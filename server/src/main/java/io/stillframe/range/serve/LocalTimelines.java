@@ -7,6 +7,7 @@ import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Standing;
+import io.stillframe.range.clock.TickNote;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.range.peer.Partners;
 import io.stillframe.range.peer.TimeExchange;
@@ -19,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** {@link TimelinePort} on this node's clock and replicas. */
 public final class LocalTimelines implements TimelinePort {
@@ -54,8 +56,13 @@ public final class LocalTimelines implements TimelinePort {
     }
 
     @Override
-    public CompletableFuture<Void> resume(List<Charter> saved, ClockMemo memo) {
-        return onLoop(() -> timelines.resume(saved, memo));
+    public CompletableFuture<Void> resume(List<Charter> saved, ClockMemo memo, @Nullable TickNote note) {
+        return onLoop(() -> timelines.resume(saved, memo, note));
+    }
+
+    @Override
+    public @Nullable TickNote tickNote() {
+        return timelines.tickNote();
     }
 
     @Override
