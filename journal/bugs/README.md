@@ -300,7 +300,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A long outage lost restore points](long-outage-loses-restore-points.md)
 - [Wrong clocks ended holds in a collection](wrong-clocks-end-holds.md)
 - [A retention that was raised before the upgrade hid outages](a-retention-raised-before-the-upgrade-hid-outages.md)
-- **Open:** [An outage of under a minute is believed at once](short-outage-is-believed.md)
+- [An outage of under a minute was believed at once](short-outage-is-believed.md)
 
 ## Old disks and reboots
 
