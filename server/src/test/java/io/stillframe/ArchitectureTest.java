@@ -38,7 +38,7 @@ class ArchitectureTest {
             List.of("mvcc", "governor", "history"),
             List.of("client", "rpc", "machine"),
             List.of("environment", "access"),
-            List.of("net", "disk"),
+            List.of("net", "disk", "trace"),
             List.of("runtime", "flow"),
             List.of("protocol"));
 

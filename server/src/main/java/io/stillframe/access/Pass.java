@@ -13,6 +13,8 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.LoopThread;
+import io.stillframe.trace.Trace;
+import io.stillframe.trace.Traced;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -98,7 +100,7 @@ public final class Pass {
         if (asksNoFollower(request)) {
             node.accept(new Request.Time(request.routingKey()), time -> {
                 if (time instanceof Response.Done) {
-                    node.accept(request, response -> reply.accept(screen(user, request, response)));
+                    node.accept(request, new Screened(user, request, reply));
                 } else {
                     reply.accept(screen(user, request, time));
                 }
@@ -111,7 +113,29 @@ public final class Pass {
             long end = guard.warrant().end();
             bounded = attempt.permittedUntil(mayWrite(attempt.write()) ? end : 0);
         }
-        node.accept(bounded, response -> reply.accept(screen(user, request, response)));
+        node.accept(bounded, new Screened(user, request, reply));
+    }
+
+    private final class Screened implements Traced {
+        private final NamedUser user;
+        private final Request request;
+        private final Consumer<Response> reply;
+
+        Screened(NamedUser user, Request request, Consumer<Response> reply) {
+            this.user = user;
+            this.request = request;
+            this.reply = reply;
+        }
+
+        @Override
+        public void accept(Response response) {
+            reply.accept(screen(user, request, response));
+        }
+
+        @Override
+        public Trace trace() {
+            return Trace.of(reply);
+        }
     }
 
     /** So the node would not hear the time, by which its warrant ends. Asking for "now" first sees to that. */

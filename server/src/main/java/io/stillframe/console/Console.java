@@ -6,7 +6,6 @@ import io.stillframe.meta.Admin.Description;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.range.WriteTrace;
 import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -53,11 +52,6 @@ public final class Console implements AutoCloseable {
     public void attach(Cluster joined) {
         joined.whenLeading(leader -> Observer.start(joined, leader, environment::wallNanos));
         cluster = joined;
-    }
-
-    /** Any thread may call it. */
-    public void recordWrite(WriteTrace write) {
-        metrics.writes.record(write);
     }
 
     public RequestWatcher requestWatcher() {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's metrics, and the cluster's, in Prometheus's text format. */
 final class Metrics {
     final WriteMetrics writes = new WriteMetrics();
-    final RequestMetrics requests = new RequestMetrics();
+    final RequestMetrics requests = new RequestMetrics(writes);
 
     private final NodeMemory memory;
     private final @Nullable Tls tls;

@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Request;
 import io.stillframe.rpc.server.RequestWatcher;
+import io.stillframe.trace.Trace;
 import java.util.List;
 
 /** How long reads take on this node, and how many requests it refuses. */
@@ -36,8 +37,11 @@ final class RequestMetrics implements RequestWatcher {
             .withoutExemplars()
             .build();
 
+    private final WriteMetrics writes;
+
     /** A series that appeared with its first error would show no rate for it. */
-    RequestMetrics() {
+    RequestMetrics(WriteMetrics writes) {
+        this.writes = writes;
         List.of(GET, MULTI_GET, SCAN).forEach(reads::initLabelValues);
         for (ErrorCode code : ErrorCode.values()) {
             errors.initLabelValues(code.name());
@@ -49,6 +53,11 @@ final class RequestMetrics implements RequestWatcher {
     public void onRead(Request read, long nanos) {
         String kind = read instanceof Request.Get get ? (get.keys().size() == 1 ? GET : MULTI_GET) : SCAN;
         reads.labelValues(kind).observe(Unit.nanosToSeconds(nanos));
+    }
+
+    @Override
+    public void onWrite(Trace trace) {
+        writes.record(trace);
     }
 
     @Override

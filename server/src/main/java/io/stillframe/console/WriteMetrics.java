@@ -5,13 +5,16 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
-import io.stillframe.range.WriteTrace;
-import io.stillframe.range.WriteTrace.Stage;
+import io.stillframe.trace.Stage;
+import io.stillframe.trace.Trace;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.Recorder;
 
 /** How long a sample of the writes that this node leads take, and where the slowest spend their time. */
 final class WriteMetrics {
+    private static final List<Stage> STAGES =
+            Stage.ALL.stream().filter(Stage::isOfWrites).toList();
     private static final double SLOW_PERCENTILE = 99;
 
     /** Writes are called slow by the percentile of this many before them. */
@@ -42,17 +45,17 @@ final class WriteMetrics {
 
     /** Every stage is reported from the start, also by a node that has led no write yet. */
     WriteMetrics() {
-        for (Stage stage : Stage.values()) {
+        for (Stage stage : STAGES) {
             stages.initLabelValues(stage.toString());
             slowStages.initLabelValues(stage.toString());
         }
     }
 
     /** Any thread may call it. */
-    void record(WriteTrace write) {
+    void record(Trace write) {
         duration.observe(Unit.nanosToSeconds(write.serviceNanos()));
         boolean slow = isSlow(write.totalNanos());
-        for (Stage stage : Stage.values()) {
+        for (Stage stage : STAGES) {
             double seconds = Unit.nanosToSeconds(write.nanos(stage));
             stages.labelValues(stage.toString()).observe(seconds);
             slowStages.labelValues(stage.toString()).inc(slow ? seconds : 0);

@@ -11,47 +11,41 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.range.Ranges;
-import io.stillframe.range.ReadTimer;
-import io.stillframe.range.WriteTrace;
 import io.stillframe.range.state.FenceToken;
+import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Loop;
-import io.stillframe.runtime.LoopThread;
+import io.stillframe.trace.Stage;
+import io.stillframe.trace.Trace;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
-/** Passes clients' requests to the ranges, timing some of the gets and writes, and refusing those that a full disk cannot take. */
-final class FrontDoor {
-    private static final int TIMED_ONE_IN = 16;
+/** Passes clients' requests to the ranges, refusing those that a full disk cannot take, and hands out their traces. */
+final class FrontDoor implements Trace.Listener {
+    private static final int SAMPLED_ONE_IN = 16;
 
     private final int nodeId;
     private final Ranges ranges;
     private final FullPeers fullPeers;
-    private final Loop loop;
+    private final LongSupplier nanoTime;
     private final Governor governor;
-    private final Consumer<WriteTrace> onWrite;
+    private final RequestWatcher watcher;
     private final Recorder writeMicros = new Recorder(2);
     private final AtomicBoolean refusedDelete = new AtomicBoolean();
     private volatile DiskUse disk = DiskUse.UNKNOWN;
     private volatile long writeP99Micros;
 
-    FrontDoor(
-            int nodeId,
-            Ranges ranges,
-            FullPeers fullPeers,
-            Loop loop,
-            Governor governor,
-            Consumer<WriteTrace> onWrite) {
+    FrontDoor(int nodeId, Ranges ranges, FullPeers fullPeers, Loop loop, Governor governor, RequestWatcher watcher) {
         this.nodeId = nodeId;
         this.ranges = ranges;
         this.fullPeers = fullPeers;
-        this.loop = loop;
+        this.nanoTime = loop::nanoTime;
         this.governor = governor;
-        this.onWrite = onWrite;
+        this.watcher = watcher;
     }
 
     /** Any thread may call this. */
@@ -59,13 +53,46 @@ final class FrontDoor {
         Response refusal = disk.full() || !fullPeers.isEmpty() ? refusalForSpace(request) : null;
         if (refusal != null) {
             reply.accept(refusal);
-        } else if (request instanceof Request.Attempt write
-                && (write.session() + write.sequence()) % TIMED_ONE_IN == 0) {
-            ranges.serve(request, traced(write, reply));
-        } else if (request instanceof Request.Get get && get.keys().size() == 1 && isMomentToTimeAGet()) {
-            ranges.serve(request, new ReadTimer(loop::nanoTime, reply, governor::recordRead));
-        } else {
-            ranges.serve(request, reply);
+            return;
+        }
+        if (request instanceof Request.Attempt write) {
+            // The client dates a write by the last answer that it had, so this includes that answer's way to it.
+            Trace.of(reply)
+                    .prepend(
+                            Stage.ARRIVAL,
+                            Math.clamp(ranges.now() - write.firstSentAt(), 0, Limits.RETRY_WINDOW_NANOS));
+        }
+        ranges.serve(request, reply);
+    }
+
+    /** Any thread. For the steps of a transaction that this node coordinates. */
+    void serveStep(Request step, Consumer<Response> reply) {
+        serve(
+                step,
+                !(step instanceof Request.Prepare)
+                        ? reply
+                        : new Trace(nanoTime) {
+                            @Override
+                            protected void onAnswer(Response response) {
+                                reply.accept(response);
+                                onAnswered(step, /* relayed= */ true, response, this);
+                            }
+                        });
+    }
+
+    @Override
+    public void onAnswered(Request request, boolean relayed, Response response, Trace trace) {
+        if (request instanceof Request.Attempt write) {
+            if (response instanceof Response.Written && (write.session() + write.sequence()) % SAMPLED_ONE_IN == 0) {
+                writeMicros.recordValue(trace.serviceNanos() / 1_000);
+                governor.recordWrite(trace.serviceNanos());
+                watcher.onWrite(trace);
+            }
+        } else if ((response instanceof Response.Values || response instanceof Response.Rows) && isSampledRead(trace)) {
+            watcher.onRead(request, trace.serviceNanos());
+            if (request instanceof Request.Get get && get.keys().size() == 1) {
+                governor.recordRead(trace.ownReadNanos());
+            }
         }
     }
 
@@ -96,28 +123,9 @@ final class FrontDoor {
         writeP99Micros = writeMicros.getIntervalHistogram().getValueAtPercentile(99);
     }
 
-    /** The client dates a write by the last answer that it had, so the arrival includes that answer's way to it. */
-    private WriteTrace traced(Request.Attempt write, Consumer<Response> reply) {
-        Executor networkLoop = LoopThread.currentLoop();
-        long arrivalNanos = Math.clamp(ranges.now() - write.firstSentAt(), 0, Limits.RETRY_WINDOW_NANOS);
-        return new WriteTrace(loop::nanoTime, arrivalNanos, (trace, response) -> {
-            reply.accept(response);
-            if (response instanceof Response.Written) {
-                LoopThread.afterThisTurn(() -> networkLoop.execute(() -> onAnswered(trace)));
-            }
-        });
-    }
-
-    private void onAnswered(WriteTrace trace) {
-        trace.end(WriteTrace.Stage.REPLY);
-        writeMicros.recordValue(trace.serviceNanos() / 1_000);
-        governor.recordWrite(trace.serviceNanos());
-        onWrite.accept(trace);
-    }
-
-    /** A get has no number to choose by, and a counter would be shared by all the network's threads. */
-    private boolean isMomentToTimeAGet() {
-        return TimeUnit.NANOSECONDS.toMicros(loop.nanoTime()) % TIMED_ONE_IN == 0;
+    /** A read has no number to choose by, and a counter would be shared by all the network's threads. */
+    private static boolean isSampledRead(Trace trace) {
+        return TimeUnit.NANOSECONDS.toMicros(trace.endNanos()) % SAMPLED_ONE_IN == 0;
     }
 
     /** A full leader is about to hand its lease over, so the client should retry, unless a majority is full too. */

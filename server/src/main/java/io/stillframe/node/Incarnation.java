@@ -85,8 +85,7 @@ final class Incarnation {
                             Release.CURRENT,
                             options.keys()),
                     guard,
-                    new Node.Watcher(
-                            onJoined.andThen(console::attach), console::recordWrite, console.requestWatcher()));
+                    new Node.Watcher(onJoined.andThen(console::attach), console.requestWatcher()));
             closers.push(node::close);
             console.watchClock(node::clockUncertaintyNanos);
             console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe, node::catchingUp);

@@ -26,7 +26,6 @@ import io.stillframe.protocol.Version;
 import io.stillframe.range.MetaLease;
 import io.stillframe.range.RangeListener;
 import io.stillframe.range.Ranges;
-import io.stillframe.range.WriteTrace;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
@@ -79,8 +78,8 @@ public final class Node implements Self, OwnNode {
     private volatile @Nullable Readiness readiness;
     private volatile boolean stopping;
 
-    /** Hears of the cluster on the control loop, before the node can lead, and of served writes on any thread. */
-    record Watcher(Consumer<Cluster> onJoined, Consumer<WriteTrace> onWrite, RequestWatcher requests) {}
+    /** Hears of the cluster on the control loop, before the node can lead, and of served requests on any thread. */
+    record Watcher(Consumer<Cluster> onJoined, RequestWatcher requests) {}
 
     private Node(NodeConfig config, Guard guard, Watcher watcher) {
         this.guard = guard;
@@ -99,7 +98,7 @@ public final class Node implements Self, OwnNode {
 
     /** Returns once it listens, and goes on starting in the background. */
     public static Node start(NodeConfig config) {
-        return start(config, Guard.withoutLog(), new Watcher(_ -> {}, _ -> {}, RequestWatcher.NONE));
+        return start(config, Guard.withoutLog(), new Watcher(_ -> {}, RequestWatcher.NONE));
     }
 
     static Node start(NodeConfig config, Guard guard, Watcher watcher) {
@@ -368,7 +367,7 @@ public final class Node implements Self, OwnNode {
             return;
         }
         Services started = new Services(
-                config, loop, files, server, caller, this, Objects.requireNonNull(removal), open, watcher.onWrite());
+                config, loop, files, server, caller, this, Objects.requireNonNull(removal), open, watcher.requests());
         if (config.singleNode()) {
             server.onCall(
                     Join.class,

@@ -17,13 +17,13 @@ import io.stillframe.meta.agent.Agent;
 import io.stillframe.meta.agent.AgentConfig;
 import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.Ranges;
-import io.stillframe.range.WriteTrace;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClockMemo;
 import io.stillframe.range.clock.TickNote;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
+import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -32,7 +32,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What runs on a node once it has an id: its replicas, its metadata agent and its part in backups. */
@@ -71,7 +70,7 @@ final class Services implements AgentConfig.Host {
             Self self,
             Removal removal,
             Replicas replicas,
-            Consumer<WriteTrace> onWrite) {
+            RequestWatcher watcher) {
         this.config = config;
         this.files = files;
         this.removal = removal;
@@ -130,11 +129,14 @@ final class Services implements AgentConfig.Host {
         cutLinks = new CutLinks(agent, handicaps, replicas.ranges()::absences);
         largePackets = new LargePackets(agent, new RpcCaller(environment, loop, self), replicas, handicaps);
         fullPeers = new FullPeers(agent, ranges);
-        frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, onWrite);
+        frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, watcher);
         ranges.watchFullDisks(frontDoor::hasFullDisk);
-        replicas.courier().serveHereWith(frontDoor::serve);
+        replicas.courier().serveHereWith(frontDoor::serveStep);
         server.tellTimeWith(() -> CompletableFuture.allOf().thenComposeAsync(_ -> present(), loop));
-        server.onPeerFrame(replicas::receive).findRoutesWith(ranges::route).onRequest(frontDoor::serve);
+        server.onPeerFrame(replicas::receive)
+                .findRoutesWith(ranges::route)
+                .afterEachAnswer(frontDoor)
+                .onRequest(frontDoor::serve);
         agent.reportWarnings(files::warnings);
         agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
         dateLastDoubt(loop);

@@ -103,7 +103,7 @@ final class TestNode implements NodeConfig.Listener {
                 this,
                 singleNode,
                 release);
-        node = Node.start(config, guard, new Node.Watcher(_ -> {}, _ -> {}, RequestWatcher.NONE));
+        node = Node.start(config, guard, new Node.Watcher(_ -> {}, RequestWatcher.NONE));
     }
 
     private Environment withKnobs(Environment environment) {

@@ -8,6 +8,8 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.trace.Stage;
+import io.stillframe.trace.TestTrace;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -153,13 +155,15 @@ class OrderOfReadsTest {
         cluster.send(leader, putting("k", "new"));
         cluster.run(10);
 
-        CompletableFuture<Long> nanos = new CompletableFuture<>();
-        leader.ranges.serve(TestCluster.latest("k"), new ReadTimer(leader.process::nanoTime, _ -> {}, nanos::complete));
+        TestTrace trace = new TestTrace(leader.process::nanoTime);
+        leader.ranges.serve(TestCluster.latest("k"), trace);
         cluster.run(100);
-        assertThat(nanos).isNotDone();
+        assertThat(trace.answer).isNotDone();
         leader.releaseWriter();
 
-        assertThat(Duration.ofNanos(cluster.await(nanos))).isLessThan(Duration.ofMillis(50));
+        cluster.await(trace.answer);
+        assertThat(Duration.ofNanos(trace.nanos(Stage.EARLIER_WRITES))).isGreaterThan(Duration.ofMillis(90));
+        assertThat(Duration.ofNanos(trace.ownReadNanos())).isLessThan(Duration.ofMillis(50));
     }
 
     private Request putting(String key, String value) {

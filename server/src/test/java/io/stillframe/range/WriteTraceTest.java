@@ -6,10 +6,10 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
-import io.stillframe.range.WriteTrace.Stage;
+import io.stillframe.trace.Stage;
+import io.stillframe.trace.TestTrace;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,16 +36,21 @@ class WriteTraceTest {
         assertMostTimeGoesTo(Stage.MAJORITY);
     }
 
+    @Test
+    void followersThatDoNotTellTheTimeAreChargedToConfirming() {
+        cluster.put("k", "warm");
+        List.of(2, 3).forEach(id -> cluster.node(id).process.stall("ranges", STALL_NANOS));
+        assertMostTimeGoesTo(Stage.CONFIRM);
+    }
+
     private void assertMostTimeGoesTo(Stage stage) {
         TestNode leader = cluster.node(1);
         Write write = new Write(List.of(), List.of(Step.put(Key.of("k"), new byte[1])), false);
-        CompletableFuture<WriteTrace> answered = new CompletableFuture<>();
+        TestTrace trace = new TestTrace(leader.process::nanoTime);
 
-        leader.ranges.serve(
-                new Request.Attempt(99, 1, 0, leader.ranges.now(), 0, new long[0], write),
-                new WriteTrace(leader.process::nanoTime, 0, (trace, _) -> answered.complete(trace)));
+        leader.ranges.serve(new Request.Attempt(99, 1, 0, leader.ranges.now(), 0, new long[0], write), trace);
 
-        WriteTrace trace = cluster.await(answered);
+        cluster.await(trace.answer);
         assertThat(trace.nanos(stage)).isGreaterThan(STALL_NANOS * 9 / 10).isGreaterThan(trace.totalNanos() * 4 / 5);
     }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.state.WriteOutcome;
+import io.stillframe.trace.Trace;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes and seals that this replica proposes as leader. The caller of each write is answered exactly once. */
 final class Proposals {
-    private record Proposal(long index, int bytes, Consumer<WriteOutcome> reply) {}
+    record Proposal(long index, int bytes, Trace trace, Consumer<WriteOutcome> reply) {}
 
     /** The newest empty entry that this leader logged for a reader, and the last change before it. */
     private record Seal(long index, long term, long changedAt) {}
@@ -31,12 +32,18 @@ final class Proposals {
         this.replica = replica;
     }
 
-    void write(byte[] command, Footprint footprint, LongUnaryOperator stamping, Consumer<WriteOutcome> reply) {
+    void write(
+            byte[] command,
+            Footprint footprint,
+            LongUnaryOperator stamping,
+            Trace trace,
+            Consumer<WriteOutcome> reply) {
         Leadership leadership = requireNonNull(replica.proposer());
         replica.marks.mark(footprint, replica.log.lastTimestamp());
         Entry entry = leadership.propose(Entry.Kind.DATA, command, stamping);
         replica.marks.onStamped(entry.timestamp());
-        pending.add(new Proposal(entry.index(), command.length, reply));
+        pending.add(new Proposal(entry.index(), command.length, trace, reply));
+        traces.onLogged(pending.getLast());
         pendingBytes += command.length;
         shared.catchUp().onProposed(command.length);
     }

@@ -1,41 +1,58 @@
 package io.stillframe.range.replica;
 
-import io.stillframe.range.WriteTrace;
-import io.stillframe.range.WriteTrace.Stage;
+import io.stillframe.range.replica.Proposals.Proposal;
+import io.stillframe.trace.Stage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** The traced writes that a leader has logged and not yet committed. */
+/** Takes the traces of the writes that a leader has logged through their stages, until they are committed. */
 final class Traces {
-    private record Traced(long index, WriteTrace trace) {}
+    private final Deque<Proposal> unsent = new ArrayDeque<>(0);
+    private final Deque<Proposal> syncing = new ArrayDeque<>(0);
+    private final Deque<Proposal> durable = new ArrayDeque<>(0);
 
-    private final Deque<Traced> pending = new ArrayDeque<>(0);
-
-    void onLogged(long index, WriteTrace trace) {
-        trace.end(Stage.QUEUE);
-        pending.add(new Traced(index, trace));
+    void onLogged(Proposal write) {
+        write.trace().begin(Stage.PACING);
+        unsent.add(write);
     }
 
-    void onFlushed(Replica replica) {
-        if (pending.isEmpty()) {
-            return;
-        }
-        for (Traced traced : pending.reversed()) {
-            if (traced.trace().hasEnded(Stage.PACING)) {
-                return;
-            }
-            traced.trace().end(Stage.PACING);
-            replica.whenDurable(() -> traced.trace().end(Stage.FSYNC));
+    void onFlushed() {
+        while (!unsent.isEmpty()) {
+            syncing.add(advance(unsent, Stage.FSYNC));
         }
     }
 
-    void onCommit(long commit) {
-        while (!pending.isEmpty() && pending.element().index() <= commit) {
-            pending.remove().trace().end(Stage.MAJORITY);
+    void onDurable(long index) {
+        while (startsBy(syncing, index)) {
+            durable.add(advance(syncing, Stage.MAJORITY));
         }
+    }
+
+    void onCommit(long index) {
+        commit(durable, index);
+        commit(syncing, index);
+        commit(unsent, index);
     }
 
     void clear() {
-        pending.clear();
+        unsent.clear();
+        syncing.clear();
+        durable.clear();
+    }
+
+    private static void commit(Deque<Proposal> writes, long index) {
+        while (startsBy(writes, index)) {
+            advance(writes, Stage.APPLY);
+        }
+    }
+
+    private static boolean startsBy(Deque<Proposal> writes, long index) {
+        return !writes.isEmpty() && writes.element().index() <= index;
+    }
+
+    private static Proposal advance(Deque<Proposal> writes, Stage next) {
+        Proposal write = writes.remove();
+        write.trace().begin(next);
+        return write;
     }
 }

@@ -5,6 +5,7 @@ import io.stillframe.range.hold.CommitStamps;
 import io.stillframe.range.replica.Footprint;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.trace.Trace;
 import java.time.Duration;
 import java.util.function.LongUnaryOperator;
 
@@ -17,7 +18,13 @@ import java.util.function.LongUnaryOperator;
  * @param hasTurn whether it has waited already, so that it goes before those who still do
  */
 public record Proposal(
-        LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper, long round, boolean hasTurn) {
+        LogCommand.Routed command,
+        long notBefore,
+        Duration patience,
+        Stamper stamper,
+        long round,
+        Trace trace,
+        boolean hasTurn) {
     /** For one that holds nothing for which others could be waiting. */
     public static final Duration PATIENT = Duration.ofSeconds(2);
 
@@ -37,11 +44,16 @@ public record Proposal(
 
     /** For a step whose stamp is no write's timestamp, so that a low one does no harm. */
     public Proposal(LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper) {
-        this(command, notBefore, patience, stamper, Confirmations.NO_ROUND);
+        this(command, notBefore, patience, stamper, Confirmations.NO_ROUND, Trace.NONE);
     }
 
-    public Proposal(LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper, long round) {
-        this(command, notBefore, patience, stamper, round, false);
+    public Proposal(
+            LogCommand.Routed command, long notBefore, Duration patience, Stamper stamper, long round, Trace trace) {
+        this(command, notBefore, patience, stamper, round, trace, false);
+    }
+
+    public Proposal tracedBy(Trace ofRequest) {
+        return new Proposal(command, notBefore, patience, stamper, round, ofRequest, hasTurn);
     }
 
     /** The command must have one. */
@@ -52,11 +64,11 @@ public record Proposal(
     /** With its watches resolved. If it meets a hold they must be looked up again, so it does not wait. */
     Proposal resolved(Write write) {
         return new Proposal(
-                ((LogCommand.OfWrite) command).with(write), notBefore, Duration.ZERO, stamper, round, hasTurn);
+                ((LogCommand.OfWrite) command).with(write), notBefore, Duration.ZERO, stamper, round, trace, hasTurn);
     }
 
     Proposal inItsTurn() {
-        return new Proposal(command, notBefore, Duration.ZERO, stamper, round, true);
+        return new Proposal(command, notBefore, Duration.ZERO, stamper, round, trace, true);
     }
 
     /** A prepare's has the keys that it only reads too, so that it queues behind a write that waits for them. */

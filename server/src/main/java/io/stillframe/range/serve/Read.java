@@ -5,6 +5,7 @@ import io.stillframe.protocol.Validity;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.trace.Trace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,20 @@ record Read(
         @Nullable EarlierWrites earlier,
         boolean outlines,
         long arrivedBy,
-        long round) {
-    Read(Request request, ClusterClock.Passed passed, @Nullable EarlierWrites earlier, boolean outlines, long round) {
-        this(request, passed, earlier, outlines, Long.MAX_VALUE, round);
+        long round,
+        Trace trace) {
+    Read(
+            Request request,
+            ClusterClock.Passed passed,
+            @Nullable EarlierWrites earlier,
+            boolean outlines,
+            long round,
+            Trace trace) {
+        this(request, passed, earlier, outlines, Long.MAX_VALUE, round, trace);
     }
 
     Read after(@Nullable EarlierWrites writes) {
-        return new Read(request, passed, writes, outlines, arrivedBy, round);
+        return new Read(request, passed, writes, outlines, arrivedBy, round, trace);
     }
 
     /** It must wait for the transactions that may commit at or below this. */
@@ -41,7 +49,7 @@ record Read(
     Read afterHolds(ClusterClock clock, ReplicaTable replicas) {
         long bound = clock.mayStampWrites() ? Math.min(arrivedBy, clock.stamp()) : arrivedBy;
         long upTo = asOf(request) == Request.LATEST ? bound : asOf(request);
-        return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound, round);
+        return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound, round, trace);
     }
 
     /** The same read, to go on once a range is sealed at a deadline. Later deadlines cannot hold it up again and again. */
@@ -52,7 +60,8 @@ record Read(
                 EarlierWrites.NONE,
                 outlines,
                 Math.max(deadline, Math.min(arrivedBy, clock.latest())),
-                round);
+                round,
+                trace);
     }
 
     /** The timestamp that must be of this history, or 0. Jobs and coordinators choose their own. */

@@ -8,7 +8,6 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
-import io.stillframe.range.ReadTimer;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
@@ -19,13 +18,14 @@ import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.serve.ReadOutcome.Answer;
 import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.LoopThread;
+import io.stillframe.trace.Stage;
+import io.stillframe.trace.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a read may be answered, and has {@link Reads} answer it. Most are answered on the thread that brought
@@ -76,17 +76,23 @@ final class ReadPath {
         }
         // What is sealed is the same under any leader.
         long round = Read.sealNeededBy(request) == 0 ? confirmations.round() : Confirmations.NO_ROUND;
-        serveAt(replica, new Read(request, passed, null, false, round), caller);
+        serveAt(replica, new Read(request, passed, null, false, round, Trace.of(caller)), caller);
     }
 
     private void serveAt(Replica replica, Read read, Consumer<Response> caller) {
-        start(replica, read, caller instanceof ReadTimer timer ? timer : null, outcome -> {
+        start(replica, read, outcome -> {
             switch (outcome) {
-                case ReadOutcome.Held() -> serveAt(replica, read.afterHolds(clock, replicas), caller);
+                case ReadOutcome.Held() -> {
+                    read.trace().begin(Stage.KEY);
+                    serveAt(replica, read.afterHolds(clock, replicas), caller);
+                }
                 case ReadOutcome.ExpiryUnsettled(Key key, long deadline) ->
                     room.submit(new PendingExpiry(key, deadline, read, caller));
                 case ReadOutcome.Time now -> present.reveal(replica, now, caller);
-                case Answer(Response response) -> commitWaits.of(replica).answerRead(read.request(), response, caller);
+                case Answer(Response response) -> {
+                    read.trace().begin(Stage.COMMIT_WAIT);
+                    commitWaits.of(replica).answerRead(read.request(), response, caller);
+                }
             }
         });
     }
@@ -103,8 +109,8 @@ final class ReadPath {
             Consumer<WriteOutcome> otherwise) {
         Request get = new Request.Get(keys, Request.LATEST);
         EarlierWrites earlier = afterEarlierWrites ? null : EarlierWrites.NONE;
-        Read read = new Read(get, ClusterClock.Passed.NOTHING, earlier, true, Confirmations.NO_ROUND);
-        start(replica, read, null, outcome -> {
+        Read read = new Read(get, ClusterClock.Passed.NOTHING, earlier, true, Confirmations.NO_ROUND, Trace.NONE);
+        start(replica, read, outcome -> {
             switch (outcome) {
                 case Answer(Response.Values values) -> found.accept(values.versions());
                 case Answer(Response refusal) -> otherwise.accept(new WriteOutcome.Answer(refusal));
@@ -115,10 +121,10 @@ final class ReadPath {
         });
     }
 
-    private void start(Replica replica, Read arrived, @Nullable ReadTimer timer, Consumer<ReadOutcome> reply) {
+    private void start(Replica replica, Read arrived, Consumer<ReadOutcome> reply) {
         // This comes first. Until the clock has heard the round, a write without a mark may yet be stamped before the
         // read arrived.
-        if (awaitsConfirmations(replica, arrived, timer, reply)) {
+        if (awaitsConfirmations(replica, arrived, reply)) {
             return;
         }
         if (arrived.earlier() == null && !isConfirmed(replica.view(), arrived)) {
@@ -130,37 +136,37 @@ final class ReadPath {
         Read read = arrived.after(earlier);
         Replica awaited = earlier.awaited();
         if (awaited != null) {
-            room.admit(awaited, new AfterEarlierWrites(awaited, read, timer, reply));
+            if (!read.trace().isIn(Stage.KEY)) {
+                read.trace().begin(Stage.EARLIER_WRITES);
+            }
+            room.admit(awaited, new AfterEarlierWrites(awaited, read, reply));
         } else if (!reads.tryServe(replica, read, reply)) {
             room.submit(new PendingRead(read, reply));
         }
     }
 
     /** Its keys may be another replica's by now. */
-    private void startAgain(Read read, @Nullable ReadTimer timer, Consumer<ReadOutcome> reply) {
-        if (timer != null) {
-            timer.onWaitEnded();
-        }
+    private void startAgain(Read read, Consumer<ReadOutcome> reply) {
         Replica replica = replicas.floor(read.request().routingKey());
         if (replica == null) {
             reply.accept(new Answer(new Response.Redirect(null)));
         } else {
-            start(replica, read, timer, reply);
+            start(replica, read, reply);
         }
     }
 
     /** If so, the read starts again once it has them. */
-    private boolean awaitsConfirmations(
-            Replica replica, Read read, @Nullable ReadTimer timer, Consumer<ReadOutcome> reply) {
+    private boolean awaitsConfirmations(Replica replica, Read read, Consumer<ReadOutcome> reply) {
         List<ReplicaView> views = unconfirmedViews(replica, read);
         if (views.isEmpty()) {
             return false;
         }
+        read.trace().begin(Stage.CONFIRM);
         Executor home = LoopThread.currentLoop();
         AtomicInteger left = new AtomicInteger(views.size());
         views.forEach(view -> confirmations.await(view, read.round(), () -> {
             if (left.decrementAndGet() == 0) {
-                home.execute(() -> startAgain(read.after(null), timer, reply));
+                home.execute(() -> startAgain(read.after(null), reply));
             }
         }));
         return true;
@@ -201,13 +207,11 @@ final class ReadPath {
         private final Executor home = LoopThread.currentLoop();
         private final Replica awaited;
         private final Read read;
-        private final @Nullable ReadTimer timer;
         private final Consumer<ReadOutcome> reply;
 
-        AfterEarlierWrites(Replica awaited, Read read, @Nullable ReadTimer timer, Consumer<ReadOutcome> reply) {
+        AfterEarlierWrites(Replica awaited, Read read, Consumer<ReadOutcome> reply) {
             this.awaited = awaited;
             this.read = read;
-            this.timer = timer;
             this.reply = reply;
         }
 
@@ -221,7 +225,7 @@ final class ReadPath {
             if (requireNonNull(read.earlier()).awaited() == awaited) {
                 return false;
             }
-            home.execute(() -> startAgain(read, timer, reply));
+            home.execute(() -> startAgain(read, reply));
             return true;
         }
 
@@ -246,12 +250,13 @@ final class ReadPath {
             super(room, read.request().routingKey(), read.sealNeeded());
             this.reply = reply;
             this.read = read;
+            read.trace().begin(Stage.LEASE);
         }
 
         @Override
         boolean tryAt(Replica replica) {
             replica.seal(notBefore);
-            if (awaitsConfirmations(replica, read, null, this::onOutcome)) {
+            if (awaitsConfirmations(replica, read, this::onOutcome)) {
                 return true;
             }
             if (read.earlier() != null) {
@@ -259,7 +264,7 @@ final class ReadPath {
             }
             boolean serves = replica.view().serves(key);
             if (serves) {
-                start(replica, read, null, this::onOutcome);
+                start(replica, read, this::onOutcome);
             }
             return serves;
         }
@@ -287,6 +292,7 @@ final class ReadPath {
             super(room, key, deadline);
             this.reply = reply;
             this.read = read.afterDeadline(deadline, clock);
+            read.trace().begin(Stage.LEASE);
         }
 
         @Override

@@ -16,6 +16,7 @@ import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.Loop;
+import io.stillframe.trace.Stage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -98,6 +99,7 @@ final class Turns {
                 abandon();
                 return;
             }
+            proposal.trace().begin(Stage.KEY);
             mark = alone ? replica.marks.newest() : 0;
             replica.await(this, Duration.ofNanos(leftNanos));
         }
@@ -144,6 +146,7 @@ final class Turns {
             for (Key key : uses.keySet()) {
                 if (isTaken(key, held)) {
                     blocker = key;
+                    proposal.trace().awaitKey(key);
                     joinLine(key);
                 }
             }

@@ -6,7 +6,6 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
-import io.stillframe.range.WriteTrace;
 import io.stillframe.range.apply.LogRoom;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.hold.Access;
@@ -19,6 +18,8 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.WriteCost;
 import io.stillframe.range.state.WriteOutcome;
+import io.stillframe.trace.Stage;
+import io.stillframe.trace.Trace;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,7 @@ final class WritePath {
         private final Duration patience;
         private final Proposal.Stamper stamper;
         private final long round;
+        private final Trace trace;
         private final long beganNanos = node.loop().nanoTime();
         private WriteCost cost;
         private boolean mayCostLess;
@@ -151,6 +153,7 @@ final class WritePath {
             this.patience = proposal.patience();
             this.stamper = proposal.stamper();
             this.round = proposal.round();
+            this.trace = proposal.trace();
             if (routed instanceof LogCommand.OfWrite writing) {
                 earlyReads.start(writing.write());
             }
@@ -168,17 +171,22 @@ final class WritePath {
                 abandon();
                 return true;
             }
-            return leads
-                    && clock.stamp() >= notBefore
-                    && hasDiskRoom(replica)
-                    && !lacksRoomToQueue(replica.heldKeys())
-                    && tryLog(replica);
+            if (!leads || clock.stamp() < notBefore || !hasDiskRoom(replica)) {
+                trace.begin(Stage.LEASE);
+                return false;
+            }
+            if (lacksRoomToQueue(replica.heldKeys()) || !tryLog(replica)) {
+                trace.begin(Stage.KEY);
+                return false;
+            }
+            return true;
         }
 
         private void awaitTime(Replica replica) {
             if (node.loop().nanoTime() - beganNanos > TIME_PATIENCE_NANOS) {
                 abandon();
             } else {
+                trace.begin(Stage.CONFIRM);
                 stampLines.of(replica).hold(replica, round, this);
             }
         }
@@ -227,13 +235,10 @@ final class WritePath {
         final void log(Replica replica) {
             replica.countRequest(key);
             disk.promise(cost);
-            replica.propose(command, footprint, stamper, outcome -> onOutcome(outcome, commitWaits.of(replica)));
+            replica.propose(command, footprint, stamper, trace, outcome -> onOutcome(outcome, commitWaits.of(replica)));
             stamp = replica.log.lastTimestamp();
             if (isPrepare) {
                 replica.marks.onPrepared();
-            }
-            if (reply instanceof ToCaller(WriteTrace trace)) {
-                replica.trace(trace);
             }
         }
 
@@ -243,7 +248,12 @@ final class WritePath {
             } else {
                 awaitTurn(
                         new Proposal(
-                                (LogCommand.Routed) LogCommand.decode(command), notBefore, patience, stamper, round),
+                                (LogCommand.Routed) LogCommand.decode(command),
+                                notBefore,
+                                patience,
+                                stamper,
+                                round,
+                                trace),
                         reply);
             }
         }
@@ -251,9 +261,7 @@ final class WritePath {
         /** Its entry has been applied or given up. The answer waits for cluster time to pass its stamp. */
         private void onOutcome(WriteOutcome outcome, CommitWait commitWait) {
             disk.release(cost);
-            if (reply instanceof ToCaller(WriteTrace trace) && !(outcome instanceof WriteOutcome.Held)) {
-                trace.end(WriteTrace.Stage.APPLY);
-            }
+            trace.begin(Stage.COMMIT_WAIT);
             switch (outcome) {
                 case WriteOutcome.Held() -> onHeld();
                 case WriteOutcome.NotServed() -> reply.accept(redirect(key));

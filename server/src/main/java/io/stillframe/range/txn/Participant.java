@@ -14,6 +14,7 @@ import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.WriteCost;
 import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.storage.Store;
+import io.stillframe.trace.Trace;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -99,7 +100,12 @@ final class Participant {
     }
 
     private void propose(TryId id, @Nullable Key part, Proposal proposal, WriteCost cost, Consumer<Response> reply) {
-        room.admit(id, part, cost.heapBytes(), reply, releasing -> requests.propose(proposal, new ToCaller(releasing)));
+        room.admit(
+                id,
+                part,
+                cost.heapBytes(),
+                reply,
+                releasing -> requests.propose(proposal.tracedBy(Trace.of(reply)), new ToCaller(releasing)));
     }
 
     /** The entry is stamped above the commit, and so is every write that finds the keys free afterwards. */

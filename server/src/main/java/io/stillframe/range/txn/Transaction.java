@@ -8,6 +8,8 @@ import io.stillframe.protocol.Response;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.state.Heirs;
+import io.stillframe.trace.Stage;
+import io.stillframe.trace.Trace;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class Transaction {
     /** Lets its {@link Followers} go on. */
     final Runnable letFollow;
 
+    final Trace trace;
+
     private final Coordinator coordinator;
     private final Consumer<Response> reply;
     private final long lostBeforeNanos;
@@ -52,6 +56,7 @@ final class Transaction {
         this.anchor = attempt.routingKey();
         this.whole = Part.whole(attempt.write());
         this.reply = reply;
+        this.trace = Trace.of(reply);
         this.round = coordinator.requests.confirmations.round();
         this.lostBeforeNanos = coordinator.clock.lostNanos();
     }
@@ -75,9 +80,11 @@ final class Transaction {
         } else if (predatesRepair(attempt, view)) {
             answer(new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "its range has been repaired since"));
         } else if (hasScans() || takeTurn(view)) {
+            trace.begin(Stage.PREPARE);
             current = new Try(coordinator, this, decider, view, stride);
             current.begin();
         } else {
+            trace.begin(Stage.KEY);
             problem = KEYS_HELD;
         }
     }
@@ -129,6 +136,7 @@ final class Transaction {
         problem = KEYS_HELD;
         if (hasScans()) {
             current = null;
+            trace.begin(Stage.KEY);
             conflicts = Math.min(conflicts + 1, DOUBLINGS_MAX);
             coordinator.loop.schedule(
                     Duration.ofNanos(coordinator.random().nextLong(PAUSE.toNanos() << conflicts)), this::tryAgain);

@@ -15,6 +15,8 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.serve.Requests;
 import io.stillframe.storage.Store;
+import io.stillframe.trace.Stage;
+import io.stillframe.trace.Trace;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,7 @@ public final class Transactions {
     /** The attempt is sent back if the clock by which it expires is set back meanwhile. */
     private void serveAfter(CompletableFuture<?> turn, Request.Attempt attempt, Consumer<Response> reply) {
         Runnable letFollow = followers.holdBehind(attempt);
+        Trace.of(reply).begin(Stage.KEY);
         long lostBeforeNanos = coordinator.clock.lostNanos();
         turn.thenRun(() -> coordinator.loop.execute(() -> {
             if (coordinator.clock.lostNanos() != lostBeforeNanos) {

@@ -22,6 +22,7 @@ import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.WriteCost;
 import io.stillframe.range.state.WriteEvaluator;
 import io.stillframe.range.state.WriteOutcome;
+import io.stillframe.trace.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -279,8 +280,10 @@ final class Try implements Proposal.Stamper {
         for (Span span : spans) {
             patient &= span.start().isBefore(transaction.anchor);
         }
+        transaction.trace.begin(Stage.QUEUE);
         coordinator.requests.propose(
-                new Proposal(decision, above + 1, Participant.patience(patient), this, transaction.round),
+                new Proposal(
+                        decision, above + 1, Participant.patience(patient), this, transaction.round, transaction.trace),
                 coordinator.room.takeRegardless(
                         id,
                         WriteCost.atMost(decision).heapBytes(),
@@ -358,6 +361,7 @@ final class Try implements Proposal.Stamper {
     }
 
     private void onCommitted(List<Span> spans) {
+        transaction.trace.begin(Stage.PREPARE);
         Resolution resolution = Resolution.begin(coordinator, new Decision(id, transaction.anchor, stamp, spans));
         for (int i = 0; i < prepared.size(); i++) {
             Part part = prepared.get(i);

@@ -26,6 +26,7 @@ import io.stillframe.protocol.TakePermit;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import io.stillframe.trace.Trace;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -62,6 +63,7 @@ public final class RpcServer implements AutoCloseable {
     final Loop cargoLoop;
 
     volatile Function<Key, @Nullable Route> routes = _ -> null;
+    volatile Trace.Listener answers = (_, _, _, _) -> {};
 
     private final ServerNetwork network;
     private final Directives directives;
@@ -91,7 +93,6 @@ public final class RpcServer implements AutoCloseable {
     public RpcServer(Environment environment, Self self, Guard guard, RequestWatcher watcher) {
         this.guard = guard;
         this.watcher = watcher;
-        this.nanoTime = environment::steadyNanos;
         this.network = environment.network();
         this.self = self;
         bans = new Bans(environment::steadyNanos);
@@ -99,8 +100,9 @@ public final class RpcServer implements AutoCloseable {
         backlogs = new Backlogs(memory);
         clients = new ClientCount(ClientCount.affordable(memory, OpenFiles.NATIVE_CLIENTS));
         cargoLoop = environment.newLoop("cargo");
+        nanoTime = cargoLoop::nanoTime;
         largeRequests = environment.newWorkers("large-request", 1);
-        directives = new Directives(self, environment.newRandom().nextLong(), nanoTime);
+        directives = new Directives(self, environment.newRandom().nextLong(), environment::steadyNanos);
     }
 
     public AuditLog auditLog() {
@@ -110,6 +112,11 @@ public final class RpcServer implements AutoCloseable {
     /** The handler gets only valid requests that the caller's rights allow, and answers each exactly once. */
     public RpcServer onRequest(BiConsumer<Request, Consumer<Response>> handler) {
         requestHandler = handler;
+        return this;
+    }
+
+    public RpcServer afterEachAnswer(Trace.Listener listener) {
+        answers = listener;
         return this;
     }
 

@@ -1,5 +1,7 @@
 package io.stillframe.rpc.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.access.Pass;
 import io.stillframe.environment.CargoBuffers;
 import io.stillframe.net.Connection;
@@ -20,6 +22,7 @@ import io.stillframe.rpc.FrameKind;
 import io.stillframe.rpc.Frames;
 import io.stillframe.rpc.Hello;
 import io.stillframe.runtime.Futures;
+import io.stillframe.trace.Trace;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,9 +39,6 @@ final class ServerConnection implements Network.Receiver {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
     private static final Response NO_ROOM_TO_RECEIVE = new Response.Failure(
             ErrorCode.OVERLOADED, "too many large requests are arriving at this node; retry after a pause");
-
-    /** A prime, so that it does not fall into step with a client's pattern of requests. */
-    private static final int TIMED_ONE_IN = 17;
 
     private enum Phase {
         GREETING,
@@ -246,23 +246,40 @@ final class ServerConnection implements Network.Receiver {
         long cost = Backlogs.footprint(request, size);
         Runnable finish = admitCaller(id) ? findRoomOrReserve(id, request, backlog, cost) : null;
         if (finish != null) {
-            Consumer<Response> reply = response -> responder.execute(() -> {
-                finish.run();
-                respond(id, response);
-            });
-            boolean isRead = request instanceof Request.Get || request instanceof Request.Scan;
-            pass.serve(request, clock, ranges, isRead && id % TIMED_ONE_IN == 0 ? timed(request, reply) : reply);
+            pass.serve(request, clock, ranges, new Reply(id, request, responder, finish));
         }
     }
 
-    private Consumer<Response> timed(Request read, Consumer<Response> reply) {
-        long startNanos = server.nanoTime.getAsLong();
-        return response -> {
-            if (isRead(response)) {
-                server.watcher.onRead(read, server.nanoTime.getAsLong() - startNanos);
-            }
-            reply.accept(response);
-        };
+    /** One object is a request's reply, its trace, and the task that sends its answer. */
+    private final class Reply extends Trace implements Runnable {
+        private final long id;
+        private final Request request;
+        private final Executor responder;
+        private final Runnable finish;
+        private @Nullable Response response;
+
+        Reply(long id, Request request, Executor responder, Runnable finish) {
+            super(server.nanoTime);
+            this.id = id;
+            this.request = request;
+            this.responder = responder;
+            this.finish = finish;
+        }
+
+        @Override
+        protected void onAnswer(Response answer) {
+            response = answer;
+            responder.execute(this);
+        }
+
+        @Override
+        public void run() {
+            Response answer = requireNonNull(response);
+            finish.run();
+            respond(id, answer);
+            end();
+            server.answers.onAnswered(request, callerNode != RangeDescriptor.NO_NODE, answer, this);
+        }
     }
 
     /** Returns the request's size. */
