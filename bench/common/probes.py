@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import urllib.request
+from collections.abc import Iterable
 from pathlib import Path
 
 METRICS_SECONDS_MAX = 10
@@ -28,9 +29,13 @@ def metrics_page(address: str) -> str:
 
 def drop_stores_from_page_cache(folder: Path, sync: bool = False) -> None:
     """Of all nodes under the folder. Without `sync`, pages that are not written yet stay."""
-    for parent, _, names in os.walk(folder):
-        for name in names if "/data/store" in parent else []:
-            with contextlib.suppress(FileNotFoundError), open(Path(parent, name), "rb") as file:
-                if sync:
-                    os.fsync(file.fileno())
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    drop_from_page_cache((Path(parent, name) for parent, _, names in os.walk(folder) if "/data/store" in parent
+                          for name in names), sync)
+
+
+def drop_from_page_cache(paths: Iterable[Path], sync: bool) -> None:
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError), open(path, "rb") as file:
+            if sync:
+                os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

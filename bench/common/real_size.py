@@ -1,21 +1,30 @@
 """The main job on data far larger than memory: payments traffic beside a full backup, in each state of a store."""
 
 import argparse
+import contextlib
+import dataclasses
 import itertools
 import json
 import math
-import statistics
+import os
+import shutil
+import signal
+import subprocess
+import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from harness.waits import Failed, wait_until
+from harness.command_line import pinned
+from harness.waits import Failed, persist, wait_until
 
+from .host import HostProbes
 from .limited import NODES, LimitedNodes
 from .product import KEY_BYTES, cluster_at
+from .real_size_report import Figures, cpu, details, latencies
 from .script import MB, STEP_SECONDS_MAX, note, seconds_of
-
-Figures = dict[str, Any]
+from .threads import Usage
 
 STATES = ("loaded", "rebuilt", "aged", "restored")
 STEPS = ("prepare", "measure", "finish")
@@ -25,54 +34,86 @@ CONNECTIONS = 170
 THREADS = 4
 ONE_KEY_RECORDED_IN = 64
 WINDOW_SECONDS = 5
-WARM_UP_SECONDS = 30
 GAP_SECONDS = 15
+WAKE_SECONDS_MAX = 120
+LOAD_IN_FLIGHT = 8192
+LOG_CHARACTERS = 1000
+# The generator counts what is still in flight in its last window, so it is stopped just before that ends.
+STOP_EARLY_SECONDS = 0.2
 WRITES_OF_PAYMENTS = "put=11,insert=4,conditional=4,credit=2,delete=1"
 WRITE_SHARE = 0.22
 AGED_RETENTION = "30s"
 
 
 class RealSize:
-    """With --addr the nodes are someone else's, who empties one before 'rebuilt' and all before 'restored'."""
+    """One variant's cluster.
 
-    def __init__(self, options: argparse.Namespace, scratch: Path) -> None:
-        self.options = options
-        self.notes = Path(options.notes or scratch / "notes")
+    With --addr the nodes are someone else's, who empties one before 'rebuilt' and all before 'restored'.
+    """
+
+    def __init__(self, options: argparse.Namespace, number: int, home: Path, scratch: Path,
+                 probes: HostProbes | None) -> None:
+        self.options, self.probes = options, probes
+        self.variant = options.variant[number]
+        self.scratch = scratch / self.variant.name
+        self.scratch.mkdir(exist_ok=True)
+        self.notes = Path(options.notes or self.scratch / "notes")
         self.notes.mkdir(parents=True, exist_ok=True)
-        self.collection = options.uri or str(scratch / "backups")
-        self.nodes = None if options.addr else LimitedNodes(options, scratch)
-        self.cli = self.nodes.cli if self.nodes else cluster_at(options.addr)
-        self.generator = self.cli.on(options.client_cores)
-        self.quiet_seconds = options.seconds // 2
+        self.collection = options.uri or str(self.scratch / "backups")
+        self.load_note = home / self.variant.name / "loaded.json"
+        self.nodes = None if options.addr else LimitedNodes(options, home / self.variant.name, self.variant, number)
+        self.cli = (self.nodes.cli if self.nodes else cluster_at(options.addr)).on(options.command_cores)
+        self.generator = dataclasses.replace(self.cli, program=options.generator, cores=options.client_cores)
+        self.quiet_seconds = whole_windows(options.seconds // 2)
+        self.busy_seconds = whole_windows(options.seconds)
         self.data = ["--keys", options.keys, "--key-bytes", KEY_BYTES, "--value-bytes", options.value_bytes]
+        self.was_restarted = False
+        self.fulls = 0
+        self.frozen_at = 0.0
 
-    def run(self) -> list[Figures]:
-        rows = []
-        try:
-            for state in self.options.states:
-                if "prepare" in self.options.steps:
-                    self.prepare(state)
-                if "measure" in self.options.steps:
-                    rows += self.measure_each_choice(state)
-                if "finish" in self.options.steps:
-                    self.finish(state)
-        finally:
-            if self.nodes:
-                self.nodes.erase_all()
-        return rows
+    def close(self) -> None:
+        if self.nodes:
+            self.nodes.stop_all()
+
+    def place(self, node_cores: list[str], client_cores: str) -> None:
+        self.nodes.move(node_cores)
+        self.generator = self.generator.on(client_cores)
+
+    def freeze(self) -> None:
+        self.nodes.signal_all(signal.SIGSTOP)
+        self.frozen_at = time.time()
+
+    def thaw(self) -> None:
+        if self.nodes.pids():
+            self.nodes.signal_all(signal.SIGCONT)
+            self.await_whole()
 
     def prepare(self, state: str) -> None:
         ways = {"loaded": self.load, "rebuilt": self.rebuild, "aged": self.age, "restored": self.restore}
-        note(f"Reached the state '{state}' in {seconds_of(ways[state]):.0f} s")
+        self.was_restarted, self.fulls = state == "loaded" and self.is_kept(), 0
+        seconds = seconds_of(self.restart if self.was_restarted else ways[state])
+        note(f"{self.variant.name} reached the state '{self.label(state)}' in {seconds:.0f} s")
+
+    def label(self, state: str) -> str:
+        return "restarted" if self.was_restarted else state
+
+    def run_seconds(self) -> int:
+        return self.options.warm_up + self.quiet_seconds + self.busy_seconds + GAP_SECONDS
+
+    def turn_seconds(self) -> int:
+        return len(self.options.mixes) * len(self.options.key_choices) * self.run_seconds()
 
     def measure_each_choice(self, state: str) -> list[Figures]:
         """The generators on other machines keep to the same timetable, so nothing has to pass between them."""
         rows = []
-        start = self.options.start_at or time.time()
         for mix, choice in itertools.product(self.options.mixes, self.options.key_choices):
-            rows.append({"state": state, "mix": mix, "keys": choice, **self.measure(mix, choice, start)})
-            note(json.dumps(rows[-1]))
-            start += WARM_UP_SECONDS + self.quiet_seconds + self.options.seconds + GAP_SECONDS
+            start = self.options.start_at + self.fulls * self.run_seconds() if self.options.start_at else time.time()
+            row = {"variant": self.variant.name, "state": self.label(state), "mix": mix, "keys": choice}
+            row |= {"full": "later" if self.fulls else "first",
+                    "own_generator": self.generator.program != self.options.generator}
+            rows.append(row | self.measure(mix, choice, start))
+            note(details(rows[-1]))
+            self.fulls += 1
         return rows
 
     def finish(self, state: str) -> None:
@@ -85,10 +126,28 @@ class RealSize:
         if self.nodes:
             self.nodes.start_all_empty()
         self.cli("init")
-        wait_until("all nodes have joined", self.is_whole)
+        self.await_whole()
+        self.configure()
+
+    def configure(self) -> None:
+        for name, value in self.variant.settings.items():
+            self.cli.set(name, value)
+        self.choose_generator()
+
+    def choose_generator(self) -> None:
+        try:
+            dataclasses.replace(self.generator, shows_progress=False)("status")
+        except Failed as failure:
+            if "protocol versions" not in str(failure):
+                raise
+            note(f"{self.variant.name} speaks another protocol than --generator, so it gets its own generator")
+            self.generator = dataclasses.replace(self.generator, program=self.variant.program)
+
+    def await_whole(self) -> None:
+        persist(lambda: wait_until("all nodes hold all ranges", self.is_whole), WAKE_SECONDS_MAX, pause=1)
 
     def is_whole(self) -> bool:
-        status = self.cli("status")
+        status = dataclasses.replace(self.cli, shows_progress=False)("status")
         live = [node for node in status["nodes"] if node["live"]]
         return len(live) == NODES and all(node["replicas"] >= status["ranges"] for node in live) and (
             status["under_replicated_ranges"] == 0
@@ -96,7 +155,32 @@ class RealSize:
 
     def load(self) -> None:
         self.form()
-        self.generator("workload", "load", *self.data, "--ranges", self.options.ranges)
+        self.generator("workload", "load", *self.data, "--ranges", self.options.ranges, "--in-flight", LOAD_IN_FLIGHT)
+        self.note_load()
+
+    def shape(self) -> list[object]:
+        return [*self.data, "--ranges", self.options.ranges]
+
+    def note_load(self) -> None:
+        if self.options.keep:
+            self.load_note.write_text(json.dumps({"shape": self.shape(), "settings": list(self.variant.settings)}))
+
+    def is_kept(self) -> bool:
+        if not self.load_note.exists():
+            return False
+        if (shape := json.loads(self.load_note.read_text())["shape"]) != self.shape():
+            raise Failed(f"{self.load_note.parent} was loaded with {' '.join(map(str, shape))}. Give that or delete it")
+        return True
+
+    def restart(self) -> None:
+        self.nodes.start_all()
+        self.await_whole()
+        earlier = json.loads(self.load_note.read_text())["settings"]
+        for setting in self.cli("config", "list")["settings"]:
+            if setting["name"] in earlier:
+                self.cli.set(setting["name"], setting["default_value"])
+        self.note_load()
+        self.configure()
 
     def rebuild(self) -> None:
         if self.nodes:
@@ -107,7 +191,8 @@ class RealSize:
     def age(self) -> None:
         self.cli("config", "set", "history.retention", AGED_RETENTION)
         shape = ["--mix", WRITES_OF_PAYMENTS, *KEY_CHOICES["uniform"], "--rate", self.options.rate * WRITE_SHARE]
-        with self.start_traffic(self.options.age_seconds, *shape) as traffic:
+        shape += ["--warm-up", f"{self.options.warm_up}s", "--duration", f"{self.options.age_seconds}s"]
+        with self.start_traffic(*shape) as traffic:
             traffic.answer()
 
     def save(self) -> None:
@@ -135,44 +220,92 @@ class RealSize:
         checked = self.cli.offline("workload", "check", self.collection, "--record", ",".join(saved["records"]))
         note(f"The restore is exact: {found['keys']:,} keys by fingerprint, {checked['keys']:,} by the clients' record")
 
-    def start_traffic(self, seconds: int, *shape: object) -> Any:
-        arguments = [*shape, "--warm-up", f"{WARM_UP_SECONDS}s", "--duration", f"{seconds}s"]
-        arguments += ["--record", self.notes / f"record-{time.time_ns()}", "--sample", ONE_KEY_RECORDED_IN]
-        return self.generator.started("workload", "run", *arguments, *self.data)
+    def start_traffic(self, *shape: object) -> Any:
+        record = ["--record", self.notes / f"record-{time.time_ns()}", "--sample", ONE_KEY_RECORDED_IN]
+        return self.generator.started("workload", "run", *shape, *record, *self.data)
 
     def measure(self, mix: str, choice: str, start: float) -> Figures:
         """One run of traffic, in which a full backup starts after the first third. The backup is then cancelled."""
         part, parts = map(int, self.options.part.split("/"))
+        done, collection = self.scratch / f"done-{time.time_ns()}", self.sibling(time.time_ns())
         shape = [f"--{mix}", *KEY_CHOICES[choice], "--rate", self.options.rate // parts]
         shape += ["--connections", math.ceil(CONNECTIONS / parts), "--threads", math.ceil(THREADS / parts)]
-        backup_start = start + WARM_UP_SECONDS + WINDOW_SECONDS + self.quiet_seconds
+        shape += ["--warm-up", "1s", "--duration", f"{self.run_seconds()}s", "--until-file", done]
+        begin = whole_windows(start + self.options.warm_up)
+        middle = begin + self.quiet_seconds
+        end = middle + self.busy_seconds
+        if part == 1:
+            self.cli.set("export.rate", self.variant.settings.get("export.rate", self.options.export_rate))
         sleep_until(start)
-        with self.start_traffic(self.quiet_seconds + self.options.seconds, *shape) as traffic:
-            job = self.start_backup(backup_start) if part == 1 else None
-            report = traffic.answer()
-        windows = report["windows"]
-        quiet = [window for window in windows if window["start_millis"] + window["millis"] <= backup_start * 1000]
+        with self.start_traffic(*shape) as traffic, self.watched(begin, middle, end):
+            quiet_cpu = self.watch(begin, middle)
+            with self.backup(collection) if part == 1 else contextlib.nullcontext({}) as backup:
+                busy_cpu = self.watch(middle, end, STOP_EARLY_SECONDS)
+                done.touch()
+                report = traffic.answer()
         return {
-            "backup_mb_per_second_per_node": self.end_backup(job) if job else math.nan,
-            "without_backup": latencies(quiet),
-            "with_backup": latencies(windows[len(quiet):]),
-            "ops_per_second": report["ops_per_second"],
+            "backup_mb_per_second_per_node": backup.get("rate"),
+            "without_backup": latencies(self.windows(report, begin, middle)) | quiet_cpu,
+            "with_backup": latencies(self.windows(report, middle, end)) | busy_cpu,
+            "leases": [node["leases"] for node in self.cli.live_nodes()],
             "errors": report["errors"],
             "unsent": report["unsent"],
         }
 
-    def start_backup(self, start: float) -> str:
-        self.cli("config", "set", "export.rate", self.options.export_rate)
-        sleep_until(start)
-        return self.cli("backup", "create", self.sibling(time.time_ns()), "--detach")["job"]
+    @contextlib.contextmanager
+    def watched(self, begin: int, middle: int, end: int) -> Iterator[None]:
+        """Runs the probes and, from the first window on, the user's hook. The cluster stays up until that ends."""
+        with contextlib.ExitStack() as running:
+            if self.probes:
+                running.enter_context(self.probes.running())
+            if self.options.hook:
+                sleep_until(begin)
+                facts = {"VARIANT": self.variant.name, "RUN": self.fulls + 1, "BACKUP_AT": middle, "END_AT": end,
+                         "NODE_PIDS": " ".join(map(str, self.nodes.pids() if self.nodes else [])),
+                         "STILLFRAME_ADDR": ",".join(self.cli.addresses)}
+                running.enter_context(subprocess.Popen(
+                    pinned(self.options.command_cores, "bash", "-c", self.options.hook), stdout=sys.stderr,
+                    env=os.environ | {name: str(fact) for name, fact in facts.items()}))
+            yield
 
-    def end_backup(self, job: str) -> float:
-        """Gives the MB/s that it has checkpointed for each node, since it was asked for."""
+    def watch(self, start: int, end: int, early: float = 0) -> Figures:
+        """Waits for these windows to pass, and gives the nodes' CPU in them."""
+        sleep_until(start)
+        if not self.nodes:
+            sleep_until(end - early)
+            return {}
+        usage = Usage(self.nodes.pids())
+        for edge in range(start, end + 1, WINDOW_SECONDS):
+            sleep_until(min(edge, end - early))
+            self.probes.mark(edge)
+        if len(self.nodes.pids()) < NODES:
+            logs = (node.log.read_text()[-LOG_CHARACTERS:] for node in self.nodes.nodes if not node.is_running())
+            raise Failed(f"a node of {self.variant.name} has stopped. Its log ends:\n{next(logs)}")
+        return cpu(dict(usage.cores()[0].most_common()), self.options.rate)
+
+    def windows(self, report: Figures, start: int, end: int) -> list[Figures]:
+        own = [window for window in report["windows"] if start <= window["start_millis"] / 1000 < end]
+        if len(own) * WINDOW_SECONDS < end - start:
+            raise Failed("the generator was not ready for the first window. Give a longer --warm-up")
+        for window in own if self.probes else []:
+            first = window["start_millis"] // 1000
+            window["host"] = self.probes.between(first, first + WINDOW_SECONDS)
+        return own
+
+    @contextlib.contextmanager
+    def backup(self, collection: str) -> Iterator[Figures]:
+        """Notes the MB/s that it has checkpointed for each node, since it was asked for."""
+        figures: Figures = {}
+        with self.cli.started("backup", "create", collection, "--detach") as asking:
+            yield figures
+            job = asking.answer()["job"]
         backup = self.cli("job", "show", job)
         if backup["state"] != "running":
             raise Failed(f"the backup must outlast the traffic, so give it more data or a lower rate: {backup}")
         self.cli("job", "cancel", job)
-        return round(backup["done_bytes"] / MB / backup["elapsed_seconds"] / NODES, 1)
+        figures["rate"] = round(backup["done_bytes"] / MB / backup["elapsed_seconds"] / NODES, 1)
+        if not self.options.uri:
+            shutil.rmtree(collection, ignore_errors=True)
 
     def sibling(self, number: int) -> str:
         """A collection beside the one that is kept."""
@@ -184,31 +317,5 @@ def sleep_until(moment: float) -> None:
     time.sleep(max(0.0, moment - time.time()))
 
 
-def latencies(windows: list[Figures]) -> Figures:
-    def each(kind: str, figure: str) -> list[float]:
-        return [window[kind][figure] for window in windows]
-
-    return {
-        "write_p50_ms": statistics.median(each("writes", "p50_ms")),
-        "median_window_write_p99_ms": statistics.median(each("writes", "p99_ms")),
-        "worst_window_write_p99_ms": max(each("writes", "p99_ms")),
-        "worst_window_write_request_p99_ms": max(each("write_requests", "p99_ms")),
-        "worst_window_read_p99_ms": max(each("reads", "p99_ms")),
-        "longest_stall_ms": max(each("writes", "max_ms") + each("reads", "max_ms")),
-    }
-
-
-def table(rows: list[Figures]) -> str:
-    lines = [
-        "                   worst-window p99, ms: no backup     with backup   longest    backup",
-        "state     mix       keys             write    read   write    read     stall  MB/s/node  not served",
-    ]
-    for row in rows:
-        quiet, busy = row["without_backup"], row["with_backup"]
-        tails = [part[f"worst_window_{kind}_p99_ms"] for part in (quiet, busy) for kind in ("write", "read")]
-        lines.append(
-            f"{row['state']:10}{row['mix']:10}{row['keys']:14}{''.join(f' {tail:7.1f}' for tail in tails)}"
-            f"{busy['longest_stall_ms']:10.0f}{row['backup_mb_per_second_per_node']:11.1f}"
-            f"{row['errors'] + row['unsent']:10,}"
-        )
-    return "\n".join(lines)
+def whole_windows(seconds: float) -> int:
+    return math.ceil(seconds / WINDOW_SECONDS) * WINDOW_SECONDS

@@ -54,11 +54,15 @@ class Options(argparse.ArgumentParser):
         options.client_cores = options.client_cores or ",".join(allowed[9:15])
         if options.cores.count("/") != 2:
             self.error("--cores needs three lists, such as 0-2/3-5/6-8")
-        # A command's JVM delays whatever it starts beside, so it gets cores of its own if there are enough.
-        clients = cores_in(options.client_cores)
-        spare = set(allowed) - cores_in(options.cores.replace("/", ",")) - clients
-        options.command_cores = ",".join(spare if len(spare) >= COMMAND_CORES_MIN else spare | clients)
+        options.command_cores = command_cores(options)
         return options
+
+
+def command_cores(options: argparse.Namespace) -> str:
+    """A command's JVM delays whatever it starts beside, so it gets cores of its own if there are enough."""
+    clients = cores_in(options.client_cores)
+    spare = set(map(str, os.sched_getaffinity(0))) - cores_in(options.cores.replace("/", ",")) - clients
+    return ",".join(spare if len(spare) >= COMMAND_CORES_MIN else spare | clients)
 
 
 def cores_in(text):
