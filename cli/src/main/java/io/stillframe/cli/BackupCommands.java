@@ -85,6 +85,9 @@ final class BackupCommands extends Helpful {
         @Option(names = "--take-over", description = CollectionOptions.TAKE_OVER_HELP)
         boolean takeOver;
 
+        @Mixin
+        ForceOption force;
+
         /**
          * Gives a backup a proof that outlasts the cluster's history. It is off because it reads every key a second time.
          * Turn it on for a backup with no chain beside it. See journal/lasting-proof.md.
@@ -108,7 +111,8 @@ final class BackupCommands extends Helpful {
                     withHistory,
                     takeOver,
                     PaceOptions.of(pace),
-                    fingerprint);
+                    fingerprint,
+                    force.isGiven(this, takeOver));
             JobInfo backup = cluster().call(create);
             JobWatch.answer(this, backup, detach);
             if (fingerprint && !detach) {

@@ -4,6 +4,7 @@ import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.Timestamps;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -19,9 +20,14 @@ final class DeclareSuccessorCommand extends ClusterAction {
                     "Do it although another cluster has been declared, which is gone, or although the collection cannot be written.")
     boolean takeOver;
 
+    @Mixin
+    ForceOption force;
+
     @Override
     void run() {
-        Origin origin = cluster().call(new RecoveryCalls.DeclareSuccessor(undo, takeOver));
+        RecoveryCalls.DeclareSuccessor declare =
+                new RecoveryCalls.DeclareSuccessor(undo, takeOver, force.isGiven(this, takeOver));
+        Origin origin = cluster().call(declare);
         answer(
                 origin,
                 () -> "Cluster %s is %s successor of cluster %s, whose keys it holds as of %s."

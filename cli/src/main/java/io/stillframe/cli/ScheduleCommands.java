@@ -45,6 +45,9 @@ final class ScheduleCommands extends Helpful {
         @Option(names = "--take-over", description = CollectionOptions.TAKE_OVER_HELP)
         boolean takeOver;
 
+        @Mixin
+        ForceOption force;
+
         @Override
         void run() {
             ScheduleOptions options =
@@ -52,9 +55,9 @@ final class ScheduleCommands extends Helpful {
             if (options.merge() && !options.savesChanges()) {
                 throw badUsage(ScheduleOptions.NOTHING_TO_MERGE);
             }
-            ScheduleInfo schedule = cluster()
-                    .call(new ScheduleCalls.AddSchedule(Remote.newRequestId(), collection.uri(), takeOver, options)
-                            .inOldestForm());
+            ScheduleCalls.AddSchedule add = new ScheduleCalls.AddSchedule(
+                    Remote.newRequestId(), collection.uri(), takeOver, options, force.isGiven(this, takeOver));
+            ScheduleInfo schedule = cluster().call(add.inOldestForm());
             answer(schedule, () -> ScheduleText.of(schedule));
         }
     }
@@ -109,9 +112,14 @@ final class ScheduleCommands extends Helpful {
         @Option(names = "--take-over", description = CollectionOptions.TAKE_OVER_HELP)
         boolean takeOver;
 
+        @Mixin
+        ForceOption force;
+
         @Override
         void run() {
-            ScheduleInfo resumed = cluster().call(new ScheduleCalls.ResumeSchedule(schedule, takeOver));
+            ScheduleCalls.ResumeSchedule resume =
+                    new ScheduleCalls.ResumeSchedule(schedule, takeOver, force.isGiven(this, takeOver));
+            ScheduleInfo resumed = cluster().call(resume);
             answer(resumed, () -> ScheduleText.of(resumed));
         }
     }

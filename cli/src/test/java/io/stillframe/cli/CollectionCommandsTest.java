@@ -265,7 +265,9 @@ class CollectionCommandsTest {
         try (ProcessCluster second = ProcessCluster.start(elsewhere, 1)) {
             Launcher other = second.cli();
             assertRefused(other.run("backup", "create", shared), "--take-over");
-            other.json("backup", "create", shared, "--take-over");
+            assertThat(other.run("backup", "create", shared, "--force").status())
+                    .isEqualTo(2);
+            other.json("backup", "create", shared, "--take-over", "--force");
 
             assertRefused(cli.run("schedule", "resume", schedule), "--take-over");
             cli.json("schedule", "resume", schedule, "--take-over");
@@ -273,7 +275,7 @@ class CollectionCommandsTest {
 
             assertRefused(other.run("restore", shared), "--cluster");
             assertRefused(other.run("schedule", "create", shared, "--full", NEVER), "--take-over");
-            other.json("schedule", "create", shared, "--full", NEVER, "--take-over");
+            other.json("schedule", "create", shared, "--full", NEVER, "--take-over", "--force");
             assertRefused(cli.run("backup", "create", shared), "--take-over");
         } finally {
             cli.json("schedule", "drop", schedule);

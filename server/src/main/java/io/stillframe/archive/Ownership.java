@@ -81,6 +81,11 @@ public final class Ownership {
                 .filter(owner -> !owner.equals(clusterId));
     }
 
+    /** Empty if the collection is this cluster's, or nobody's. */
+    public Optional<OwnerSigns> signsOfAnotherOwner(String clusterId) {
+        return OwnerSigns.read(inventory, clusterId);
+    }
+
     /** Whether the collection is the cluster's, and yet a write from this node fails. Another's is not written to. */
     public boolean isReadOnlyFor(String clusterId, int node) {
         return successorOf(clusterId).isEmpty() && !identities.takesWritesOf(node);

@@ -46,6 +46,14 @@ public record Branches(String cluster, List<Branch> all) {
         return of(cluster);
     }
 
+    /** The last by that time. */
+    public Optional<Birth> birthBy(long timestamp) {
+        return own().filter(branch -> branch.cause() == Cause.RESTORE && branch.openedAt() <= timestamp)
+                .reduce((_, later) -> later)
+                .flatMap(born ->
+                        parentOf(born).map(parent -> new Birth(parent.cluster(), born.forkedAt(), born.openedAt())));
+    }
+
     public boolean hasRepairBy(long timestamp) {
         return own().anyMatch(branch -> branch.cause() == Cause.REPAIR && branch.openedAt() <= timestamp);
     }
@@ -138,6 +146,10 @@ public record Branches(String cluster, List<Branch> all) {
                 .max()
                 .orElse(0);
         return new Tags(current().tag(), ownBefore, doubtFrom, doubtFrom == 0 ? 0 : doubtFrom + DOUBT.toNanos());
+    }
+
+    private Optional<Branch> parentOf(Branch child) {
+        return Optional.ofNullable(child.parent()).flatMap(this::find);
     }
 
     private boolean sharesItsTag() {

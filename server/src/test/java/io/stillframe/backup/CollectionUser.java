@@ -137,7 +137,7 @@ final class CollectionUser {
         if (schedule == null) {
             cluster.call(newSchedule(true, keyFile(model.presentKey())));
         } else if (coveredSince == 0 || schedule.paused()) {
-            cluster.call(new ScheduleCalls.ResumeSchedule(schedule.schedule(), true));
+            cluster.call(new ScheduleCalls.ResumeSchedule(schedule.schedule(), true, true));
         }
         long end = now();
         long deadline = simulator.nowNanos() + PATIENCE.toNanos();
@@ -215,7 +215,16 @@ final class CollectionUser {
         long asOf = simulator.chance(0.2) ? now() - simulator.between(Duration.ZERO, Duration.ofSeconds(6)) : NEWEST;
         boolean withHistory = !incremental && simulator.chance(0.3);
         ask(new JobCalls.CreateBackup(
-                cluster.newRequestId(), URI, someKey(), incremental, asOf, withHistory, takeOver, Pace.USUAL, false));
+                cluster.newRequestId(),
+                URI,
+                someKey(),
+                incremental,
+                asOf,
+                withHistory,
+                takeOver,
+                Pace.USUAL,
+                false,
+                takeOver));
     }
 
     private void schedule(boolean takeOver) {
@@ -223,7 +232,7 @@ final class CollectionUser {
         if (schedule == null) {
             ask(newSchedule(takeOver, someKey()));
         } else if (takeOver || schedule.paused()) {
-            ask(new ScheduleCalls.ResumeSchedule(schedule.schedule(), takeOver));
+            ask(new ScheduleCalls.ResumeSchedule(schedule.schedule(), takeOver, takeOver));
         } else if (simulator.chance(0.3)) {
             ask(new ScheduleCalls.PauseSchedule(schedule.schedule()));
         } else if (simulator.chance(0.2)) {
@@ -257,7 +266,8 @@ final class CollectionUser {
                 takeOver,
                 simulator.chance(0.5),
                 Pace.USUAL,
-                false);
+                false,
+                takeOver);
         return simulator.chance(0.5) ? new ScheduleCalls.CreateMergingSchedule(create) : create;
     }
 

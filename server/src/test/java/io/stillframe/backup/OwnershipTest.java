@@ -14,6 +14,7 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
+import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.io.IOException;
@@ -27,6 +28,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A collection has one owner and one key, under any name. In these tests every URI leads to the same collection. */
 class OwnershipTest extends ClusterFixture {
@@ -56,6 +59,34 @@ class OwnershipTest extends ClusterFixture {
         String source = archive.manifest(own.id()).clusterId();
         other.completed(other.call(new JobCalls.StartRestore(99, URI, null, NEWEST, Key.EMPTY, source)));
         assertThat(other.contents()).isEqualTo(cluster.contents());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"busy", "idle", "exporting"})
+    void anOwnerThatIsAtWorkKeepsItsCollectionUntilItDies(String state) {
+        TestCluster other = anotherCluster("b", 1);
+        if (state.equals("exporting")) {
+            cluster.splitEvery(100, 4);
+            startSlowFull();
+        } else {
+            cluster.call(new CreateSchedule(1, URI, null, NEVER, null, 0, false, true, Pace.USUAL, false));
+            simulator.runFor(Duration.ofSeconds(30));
+        }
+        Call<?> schedule = new CreateSchedule(1, URI, null, NEVER, null, 0, true, false, Pace.USUAL, false);
+        Call<?> backup = new JobCalls.CreateBackup(7, URI, null, false, NEWEST, false, true, Pace.USUAL, false);
+
+        for (Call<?> call : List.of(schedule, backup, schedule)) {
+            if (state.equals("busy")) {
+                cluster.load(1, 10);
+            }
+            assertThatThrownBy(() -> other.call(call)).hasMessageContaining("--force");
+        }
+        assertThat(archive.ownership().successorOf(cluster.status().clusterId()))
+                .isEmpty();
+
+        cluster.nodes.forEach(TestNode::cutPower);
+        other.call(schedule);
+        assertThat(archive.ownership().successorOf(other.status().clusterId())).isEmpty();
     }
 
     @Test
@@ -237,6 +268,6 @@ class OwnershipTest extends ClusterFixture {
 
     private static JobInfo takeOver(TestCluster taker) {
         return taker.call(new JobCalls.CreateBackup(
-                taker.newRequestId(), URI, null, false, NEWEST, false, true, Pace.USUAL, false));
+                taker.newRequestId(), URI, null, false, NEWEST, false, true, Pace.USUAL, false, true));
     }
 }

@@ -176,7 +176,7 @@ class StandbyKeyTest extends ClusterFixture {
 
     private void promoteAndResume(boolean atOnce) {
         standby.completed(standby.call(new JobCalls.PromoteJob(job.job(), atOnce)));
-        standby.call(new ScheduleCalls.ResumeSchedule(1, true));
+        standby.call(new ScheduleCalls.ResumeSchedule(1, true, true));
         standby.until(
                 ScheduleCalls.ListSchedules::new,
                 list -> list.schedules().getFirst().lastSuccess() > 0);

@@ -1,5 +1,6 @@
 package io.stillframe.backup.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Key;
@@ -57,8 +58,22 @@ public final class JobCalls {
             boolean withHistory,
             boolean takeOver,
             @Nullable Pace pace,
-            boolean fingerprint)
+            boolean fingerprint,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean force)
             implements Start {
+        public CreateBackup(
+                long requestId,
+                String uri,
+                @Nullable String keyFile,
+                boolean incremental,
+                long asOf,
+                boolean withHistory,
+                boolean takeOver,
+                @Nullable Pace pace,
+                boolean fingerprint) {
+            this(requestId, uri, keyFile, incremental, asOf, withHistory, takeOver, pace, fingerprint, false);
+        }
+
         public CreateBackup(
                 long requestId,
                 String uri,

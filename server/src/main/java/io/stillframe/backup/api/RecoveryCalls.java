@@ -19,7 +19,13 @@ public final class RecoveryCalls {
     /** Says that this cluster takes the place of the one that it was restored from, and is no drill. With {@code takeOver}, also if another has been declared. */
     public record DeclareSuccessor(
             boolean undo,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takeOver) implements Directive<Origin> {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean takeOver,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean force)
+            implements Directive<Origin> {
+        public DeclareSuccessor(boolean undo, boolean takeOver) {
+            this(undo, takeOver, false);
+        }
+
         public DeclareSuccessor(boolean undo) {
             this(undo, false);
         }

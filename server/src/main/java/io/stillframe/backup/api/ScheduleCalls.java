@@ -30,9 +30,19 @@ public final class ScheduleCalls {
      *
      * @param requestId random, and the same in every retry
      * @param takeOver whether to become the writer of another cluster's collection
+     * @param force whether to do that without watching for a live owner
      */
-    public record AddSchedule(long requestId, String uri, boolean takeOver, ScheduleOptions options)
+    public record AddSchedule(
+            long requestId,
+            String uri,
+            boolean takeOver,
+            ScheduleOptions options,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean force)
             implements OnSchedules<ScheduleInfo> {
+        public AddSchedule(long requestId, String uri, boolean takeOver, ScheduleOptions options) {
+            this(requestId, uri, takeOver, options, false);
+        }
+
         /** The same in a call that version 0.7.1 knows, if it has one. */
         public OnSchedules<ScheduleInfo> inOldestForm() {
             if (!options.policy().equals(Policy.NONE)) {
@@ -48,7 +58,8 @@ public final class ScheduleCalls {
                     takeOver,
                     options.continuous(),
                     options.pace(),
-                    options.fingerprint());
+                    options.fingerprint(),
+                    force);
             return options.merge() ? new CreateMergingSchedule(create) : create;
         }
     }
@@ -67,8 +78,23 @@ public final class ScheduleCalls {
             boolean takeOver,
             boolean continuous,
             @Nullable Pace pace,
-            boolean fingerprint)
+            boolean fingerprint,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean force)
             implements OnSchedules<ScheduleInfo> {
+        public CreateSchedule(
+                long requestId,
+                String uri,
+                @Nullable String keyFile,
+                String full,
+                @Nullable String incremental,
+                long keepNanos,
+                boolean takeOver,
+                boolean continuous,
+                @Nullable Pace pace,
+                boolean fingerprint) {
+            this(requestId, uri, keyFile, full, incremental, keepNanos, takeOver, continuous, pace, fingerprint, false);
+        }
+
         public CreateSchedule(
                 long requestId,
                 String uri,
@@ -93,7 +119,8 @@ public final class ScheduleCalls {
                             keepNanos,
                             Objects.requireNonNullElse(pace, Pace.USUAL),
                             fingerprint,
-                            Policy.NONE));
+                            Policy.NONE),
+                    force);
         }
     }
 
@@ -103,7 +130,15 @@ public final class ScheduleCalls {
     /** Starts no more backups until it is resumed. Running ones go on, and its history stays held. */
     public record PauseSchedule(long schedule) implements OnSchedules<ScheduleInfo> {}
 
-    public record ResumeSchedule(long schedule, boolean takeOver) implements OnSchedules<ScheduleInfo> {}
+    /** The flags are those of {@link AddSchedule}. */
+    public record ResumeSchedule(
+            long schedule,
+            boolean takeOver,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean force) implements OnSchedules<ScheduleInfo> {
+        public ResumeSchedule(long schedule, boolean takeOver) {
+            this(schedule, takeOver, false);
+        }
+    }
 
     /**
      * Gives a collection, and the schedule that writes to it, a new key.

@@ -22,6 +22,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ final class JobDesk {
 
     void open() {
         MetaLeader leader = term.leader();
-        leader.handle(JobCalls.CreateBackup.class, call -> start(orderFor(call)));
+        leader.handle(JobCalls.CreateBackup.class, this::backUp);
         leader.handle(JobCalls.StartRestore.class, call -> start(orderFor(call, RestoreMode.FILL)));
         leader.handle(JobCalls.StartStandby.class, call -> start(orderFor(call.restore(), RestoreMode.FOLLOW)));
         leader.handle(JobCalls.ReplaceKeys.class, call -> start(orderFor(call.restore(), RestoreMode.REPLACE)));
@@ -78,6 +79,13 @@ final class JobDesk {
                 JobCalls.ListJobs.class,
                 _ -> completedFuture(new JobCalls.JobList(
                         store.all().stream().map(this::describe).toList())));
+    }
+
+    private CompletableFuture<JobInfo> backUp(JobCalls.CreateBackup call) {
+        Order order = orderFor(call);
+        return call.takeOver() && !call.force() && earlier(order).isEmpty()
+                ? new OwnerWatch(term, order.collection()).requireQuiet().thenCompose(_ -> start(order))
+                : start(order);
     }
 
     private Order orderFor(JobCalls.CreateBackup call) {
@@ -166,11 +174,12 @@ final class JobDesk {
         if (order.asOf() < 0) {
             throw new StillframeException(ErrorCode.ERR, "a timestamp cannot be negative");
         }
-        Job job = store.all().stream()
-                .filter(earlier -> earlier.order().equals(order))
-                .findFirst()
-                .orElseGet(() -> create(order));
+        Job job = earlier(order).orElseGet(() -> create(order));
         return afterChecks(job.id(), term.cluster().loop().nanoTime());
+    }
+
+    private Optional<Job> earlier(Order order) {
+        return store.all().stream().filter(job -> job.order().equals(order)).findFirst();
     }
 
     private Job create(Order order) {

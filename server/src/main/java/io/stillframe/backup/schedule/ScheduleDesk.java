@@ -16,6 +16,7 @@ import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.Claim;
+import io.stillframe.backup.jobs.OwnerWatch;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.Schedule.Series;
 import io.stillframe.backup.work.Location;
@@ -64,7 +65,9 @@ final class ScheduleDesk {
         leader.handle(AlterSchedule.class, this::alter);
         leader.handle(ScheduleCalls.DropSchedule.class, call -> drop(call.schedule()));
         leader.handle(ScheduleCalls.PauseSchedule.class, call -> pause(find(call.schedule())));
-        leader.handle(ScheduleCalls.ResumeSchedule.class, call -> resume(find(call.schedule()), call.takeOver()));
+        leader.handle(
+                ScheduleCalls.ResumeSchedule.class,
+                call -> resume(find(call.schedule()), call.takeOver(), call.force()));
         leader.handle(ScheduleCalls.ListSchedules.class, _ -> completedFuture(view.list()));
         leader.handle(ScheduleCalls.ChangeKey.class, this::changeKey);
     }
@@ -80,7 +83,7 @@ final class ScheduleDesk {
         long askedAt = term.time();
         // Better to hear of a wrong destination, owner or key file now than in the night.
         return requireNoRival(call, location)
-                .thenCompose(_ -> claim(location, call.takeOver()))
+                .thenCompose(_ -> claim(location, call.takeOver(), call.force()))
                 .thenCompose(claimed -> beginCopy(claimed, call.options()).thenApply(_ -> claimed))
                 .thenApply(claimed -> {
                     Schedule schedule = madeEarlier(call, claimed);
@@ -257,13 +260,13 @@ final class ScheduleDesk {
     }
 
     /** A run that fell due during the pause is made at once. */
-    private CompletableFuture<ScheduleInfo> resume(Schedule schedule, boolean takeOver) {
+    private CompletableFuture<ScheduleInfo> resume(Schedule schedule, boolean takeOver, boolean force) {
         // It may have come with the backups of a cluster whose upgrade was final.
         if (!schedule.policy().equals(Policy.NONE) && !term.cluster().has(Feature.SCHEDULE_POLICY)) {
             throw Feature.SCHEDULE_POLICY.refusal();
         }
         return followKeyChange(schedule)
-                .thenCompose(location -> claim(location, takeOver))
+                .thenCompose(location -> claim(location, takeOver, force))
                 .thenCompose(claimed -> {
                     for (Schedule other : store.all()) {
                         if (other.id() != schedule.id() && other.location().isSameCollection(claimed)) {
@@ -361,10 +364,15 @@ final class ScheduleDesk {
         store.move(schedule, schedule.location().withKeyFile(keyFile));
     }
 
-    private CompletableFuture<Location> claim(Location location, boolean takeOver) {
+    private CompletableFuture<Location> claim(Location location, boolean takeOver, boolean force) {
         Claim claim = new Claim(term, takeOver);
         Function<Archive, Location> work = archive -> location.withId(claim.makeOn(archive));
-        return takeOver ? change(location, work) : ask(location, work);
+        if (!takeOver) {
+            return ask(location, work);
+        }
+        return force
+                ? change(location, work)
+                : new OwnerWatch(term, location).requireQuiet().thenCompose(_ -> change(location, work));
     }
 
     /** The operator is waiting, so an outage is a refusal too. */

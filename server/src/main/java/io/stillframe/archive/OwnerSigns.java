@@ -1,0 +1,54 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.format.MergeId;
+import io.stillframe.archive.format.RoundId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What a collection's owner has lately written there, so that a second reading shows whether it is at work. Workers merge,
+ * and operators pin and delete, also after its death. None of that counts.
+ *
+ * @param written names of backups and files
+ * @param idleAt the time of its newest backup if that is a round without changes, after which the next is slow to come; or 0
+ */
+public record OwnerSigns(String owner, Set<String> written, long idleAt) {
+    /** A schedule runs a full, an incremental and two rounds at once. */
+    private static final int UNFINISHED_MAX = 8;
+
+    /** Empty if the collection is this cluster's, or nobody's. */
+    static Optional<OwnerSigns> read(Inventory inventory, String clusterId) {
+        Identity identity = inventory.log().identity();
+        if (identity == null || identity.owner().equals(clusterId)) {
+            return Optional.empty();
+        }
+        long since = Math.max(0, inventory.newestTime() - Coverage.RECENT_NANOS);
+        List<BackupSummary> listed = inventory.snapshot(Scope.since(since)).backups();
+        Set<String> written = new HashSet<>();
+        listed.forEach(backup -> written.add(backup.id()));
+        List<String> unfinished = inventory.destination().listAfter(Layout.DATA, Layout.idAt(since)).reversed().stream()
+                .filter(id -> Layout.isId(id) && !written.contains(id) && !MergeId.isMerged(id))
+                .limit(UNFINISHED_MAX)
+                .toList();
+        written.removeIf(MergeId::isMerged);
+        for (String id : unfinished) {
+            inventory.destination().listFirst(Layout.folderOf(id)).forEach(file -> written.add(id + "/" + file));
+        }
+        long idleAt = listed.stream()
+                .filter(backup -> backup.clusterId().equals(identity.cluster()) && RoundId.isRound(backup.id()))
+                .reduce((_, later) -> later)
+                .filter(round -> round.versions() == 0)
+                .map(BackupSummary::asOf)
+                .orElse(0L);
+        return Optional.of(new OwnerSigns(identity.owner(), written, idleAt));
+    }
+
+    public boolean showsWorkSince(OwnerSigns earlier) {
+        return !owner.equals(earlier.owner) || !earlier.written.containsAll(written);
+    }
+}

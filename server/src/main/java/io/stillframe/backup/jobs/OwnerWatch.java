@@ -1,0 +1,75 @@
+package io.stillframe.backup.jobs;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.archive.OwnerSigns;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps a staging copy from taking a collection from an owner that is at work. See journal/borrowed-full.md. */
+public record OwnerWatch(Term term, Location collection) {
+    /** Rounds come every three seconds, and the new owner's first is due within ten. */
+    private static final Duration USUAL = Duration.ofSeconds(4);
+
+    /** An idle cluster's come every eight. This counts from the last, so little is left of it after a real failover. */
+    private static final Duration IF_IDLE = Duration.ofSeconds(9);
+
+    private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Fails if the owner is seen to write, and also if the collection cannot be read. It changes nothing. */
+    public CompletableFuture<Void> requireQuiet() {
+        return liveOwner()
+                .exceptionally(failure -> {
+                    throw new StillframeException(
+                            ErrorCode.ERR, Trouble.of(failure).reason());
+                })
+                .thenAccept(owner -> owner.ifPresent(OwnerWatch::refuse));
+    }
+
+    /** The same for one who may do without the collection. */
+    CompletableFuture<Void> requireNoneSeen() {
+        return liveOwner()
+                .exceptionally(_ -> Optional.empty())
+                .thenAccept(owner -> owner.ifPresent(OwnerWatch::refuse));
+    }
+
+    private CompletableFuture<Optional<String>> liveOwner() {
+        return look().thenCompose(first -> first.isEmpty()
+                ? completedFuture(Optional.empty())
+                : Futures.delay(term.cluster().loop(), timeFor(first.get()))
+                        .thenCompose(_ -> look())
+                        .thenApply(second -> second.filter(signs -> signs.showsWorkSince(first.get()))
+                                .map(OwnerSigns::owner)));
+    }
+
+    private Duration timeFor(OwnerSigns signs) {
+        long leftNanos = signs.idleAt() + IF_IDLE.toNanos() - term.time();
+        return Duration.ofNanos(Math.clamp(leftNanos, USUAL.toNanos(), IF_IDLE.toNanos()));
+    }
+
+    private CompletableFuture<Optional<OwnerSigns>> look() {
+        String clusterId = term.cluster().clusterId();
+        return Futures.withTimeout(
+                term.cluster().loop(),
+                term.archives()
+                        .call(
+                                collection.withKeyFile(null),
+                                archive -> archive.ownership().signsOfAnotherOwner(clusterId)),
+                LOOK_TIMEOUT,
+                "checking " + collection.uri());
+    }
+
+    private static void refuse(String owner) {
+        throw new StillframeException(
+                ErrorCode.ERR,
+                "nothing was taken over, because the collection's owner, " + owner
+                        + ", has written to it in the last seconds."
+                        + " Stop that one first or, to end its backups while it runs, add --force");
+    }
+}
