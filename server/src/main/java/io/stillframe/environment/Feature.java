@@ -21,6 +21,8 @@ public enum Feature {
 
     DRILLS(Release.V0_8_0, "a drill of a sample, or on a schedule"),
 
+    REJOINING(Release.V0_8_0, "making a former source a standby without a copy"),
+
     KEY_COMMANDS(Release.V0_8_0, "taking a job's key from --key-command"),
 
     SCHEDULED_COPIES(Release.V0_8_0, "keeping a second copy on a schedule"),

@@ -36,6 +36,11 @@ public record Branch(
         return new Branch(cluster, cluster, cause, null, 0, 0, Tags.pick(cluster, _ -> true));
     }
 
+    /** Whose the branch with this id is, even if it has been forgotten. */
+    public static String clusterOf(String id) {
+        return id.split("/", 2)[0];
+    }
+
     Branch withTag(int other) {
         return new Branch(id, cluster, cause, parent, forkedAt, openedAt, other);
     }

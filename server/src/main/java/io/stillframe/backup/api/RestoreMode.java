@@ -9,10 +9,17 @@ public enum RestoreMode {
     /** Turns a span's live keys into those of the backup. */
     REPLACE,
     /** Counts what {@link #REPLACE} would change. It writes nothing, and closes no key. */
-    DRY_RUN;
+    DRY_RUN,
+    /** Turns all keys of a former source into its successor's, and then goes on as {@link #FOLLOW}. */
+    REJOIN;
 
     /** Whether it expects live keys, and compares them with the backup's. */
     public boolean compares() {
-        return this == REPLACE || this == DRY_RUN;
+        return this == REPLACE || this == DRY_RUN || this == REJOIN;
+    }
+
+    /** Whether its cluster is a standby, or is becoming one. */
+    public boolean follows() {
+        return this == FOLLOW || this == REJOIN;
     }
 }

@@ -155,6 +155,19 @@ public final class Coordinator {
         return job;
     }
 
+    /**
+     * Makes this cluster a standby of its successor, without a copy. Whatever it has taken since the fork is dropped unseen,
+     * so it must have been closed by then. A repeat gives the same job, unless that came to nothing.
+     */
+    public Job followSuccessor(Location collection, Fork fork) {
+        return store.all().stream()
+                .filter(job -> fork.equals(job.order().fork()) && (!job.hasEnded() || job.succeeds()))
+                .findFirst()
+                .orElseGet(() -> create(
+                        Order.rejoining(0, collection.withCluster(fork.successor()), false, fork),
+                        term.leader().changes()));
+    }
+
     /** From 0 to 1. */
     public double progressOf(Job job) {
         return new JobView(term, store, protections)

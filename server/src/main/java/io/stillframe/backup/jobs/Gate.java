@@ -1,5 +1,7 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.environment.Feature;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import java.util.List;
@@ -11,6 +13,9 @@ record Gate(Term term, JobStore store, Ledger ledger) {
 
     /** Any other job would back up nothing, or load keys that nobody could read. */
     void requireAllowed(Order order) {
+        if (order.mode() == RestoreMode.REJOIN && !term.cluster().has(Feature.REJOINING)) {
+            throw Feature.REJOINING.refusal();
+        }
         if (ledger.isGated() && !order.restoresAllKeys()) {
             throw new StillframeException(
                     ErrorCode.ERR, "this cluster takes no other job until a restore of all keys is complete");

@@ -44,7 +44,7 @@ record HistoryForFeeds(Term term, JobStore store, Protections protections) {
         return job.plan() instanceof RestorePlan plan
                 && plan.baseline() != null
                 && !(plan.closure() instanceof Closure.BehindGate)
-                && job.order().mode() != RestoreMode.FOLLOW
+                && !job.order().mode().follows()
                 && job.order().mode() != RestoreMode.DRY_RUN
                 && !term.runningTime()
                         .isOlder(job.startedAt(), term.leader().settings().get(Setting.HISTORY_MAX_HOLD));

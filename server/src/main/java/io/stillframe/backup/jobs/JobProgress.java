@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.Output;
 import io.stillframe.meta.placement.SizeMap;
@@ -101,7 +102,8 @@ final class JobProgress {
     }
 
     private void weigh() {
-        if (job.kind().loadsKeys()) {
+        // A former source goes through the keys that it has.
+        if (job.kind().loadsKeys() && job.order().mode() != RestoreMode.REJOIN) {
             totalBytes = job.plan() instanceof RestorePlan plan ? plan.expectedBytes() : 0;
             return;
         }

@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.backup.api.JobKind;
 import java.util.List;
@@ -45,7 +46,10 @@ record JobRow(
             @Nullable Baseline baseline,
             @Nullable Following following,
             @Nullable String collectionId,
-            boolean mayLackKeys) {}
+            boolean mayLackKeys,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Rejoin rejoin) {}
 
     private record Times(long fencedAfter, long emptyAt) {}
 
@@ -78,7 +82,7 @@ record JobRow(
                         backup.collectionId(),
                         backup.mayLackKeys());
             case MergingPlan(long asOf, long bytes) ->
-                new Fields(UNSET, asOf, List.of(), bytes, UNSET, UNSET, UNSET, null, null, null, null, false);
+                new Fields(UNSET, asOf, List.of(), bytes, UNSET, UNSET, UNSET, null, null, null, null, false, null);
             case RestorePlan restore -> fieldsOfRestore(restore);
         };
     }
@@ -97,7 +101,8 @@ record JobRow(
                 null,
                 stored(following),
                 collectionId,
-                mayLackKeys);
+                mayLackKeys,
+                null);
     }
 
     private static Fields fieldsOfRestore(RestorePlan restore) {
@@ -120,7 +125,8 @@ record JobRow(
                 restore.baseline(),
                 stored(restore.following()),
                 source.collectionId(),
-                source.mayLackKeys());
+                source.mayLackKeys(),
+                restore.rejoin());
     }
 
     private static @Nullable Following stored(Following following) {
@@ -144,7 +150,8 @@ record JobRow(
                         plan.expectedBytes(),
                         plan.baseline(),
                         plan.visibleAt() == UNSET ? OptionalLong.empty() : OptionalLong.of(plan.visibleAt()),
-                        following);
+                        following,
+                        plan.rejoin());
         };
     }
 

@@ -226,6 +226,14 @@ public final class Ledger {
                 new Source(row.restoredFrom(), row.asOf(), row.job(), row.liftedGate(), successor, claimedIn));
     }
 
+    /** Another cluster has taken this one's place, so no client may be led here any more. */
+    void noteSucceeded() {
+        Source row = source();
+        if (row != null && row.successor()) {
+            noteDeclared(row, false, row.collection(), term.leader().changes()).commit();
+        }
+    }
+
     /** The clusters that this one has taken keys over from. Earlier releases left only the source and their jobs' rows. */
     Set<String> formerClusters() {
         Set<String> ids = new TreeSet<>(forks.parents());

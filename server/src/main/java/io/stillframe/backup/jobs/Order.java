@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptsIncomplete whether a restore may read backups that may lack keys
  * @param renaming for a restore under another prefix. The span is then that of the new one
  * @param file for an import
+ * @param fork for a former source that has been told where its successor began
  */
 public record Order(
         long requestId,
@@ -35,7 +36,8 @@ public record Order(
         RestoreMode mode,
         boolean acceptsIncomplete,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Renaming renaming,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ImportedFile file) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ImportedFile file,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Fork fork) {
     public static final long BY_OPERATOR = 0;
 
     /** The rows of version 0.3.0 have no mode. */
@@ -52,6 +54,66 @@ public record Order(
             Span span,
             long schedule) {
         this(requestId, kind, location, asOf, withHistory, span, schedule, RestoreMode.FILL, false, null, null);
+    }
+
+    Order(
+            long requestId,
+            JobKind kind,
+            @Nullable Location location,
+            long asOf,
+            boolean withHistory,
+            Span span,
+            long schedule,
+            RestoreMode mode,
+            boolean acceptsIncomplete,
+            @Nullable Renaming renaming,
+            @Nullable ImportedFile file) {
+        this(
+                requestId,
+                kind,
+                location,
+                asOf,
+                withHistory,
+                span,
+                schedule,
+                mode,
+                acceptsIncomplete,
+                renaming,
+                file,
+                null);
+    }
+
+    static Order rejoining(long requestId, Location collection, boolean acceptsIncomplete, @Nullable Fork fork) {
+        return new Order(
+                requestId,
+                JobKind.RESTORE,
+                collection,
+                JobCalls.NEWEST,
+                false,
+                Span.ALL,
+                BY_OPERATOR,
+                RestoreMode.REJOIN,
+                acceptsIncomplete,
+                null,
+                null,
+                fork);
+    }
+
+    /** What a former source's order becomes once it has its successor's keys. */
+    Order following() {
+        return new Order(
+                requestId,
+                kind,
+                location,
+                asOf,
+                withHistory,
+                span,
+                schedule,
+                RestoreMode.FOLLOW,
+                acceptsIncomplete,
+                renaming,
+                file,
+                fork);
     }
 
     static Order importing(long requestId, Span span, ImportedFile file) {
@@ -75,7 +137,18 @@ public record Order(
 
     Order within(Span part) {
         return new Order(
-                requestId, kind, location, asOf, withHistory, part, schedule, mode, acceptsIncomplete, renaming, file);
+                requestId,
+                kind,
+                location,
+                asOf,
+                withHistory,
+                part,
+                schedule,
+                mode,
+                acceptsIncomplete,
+                renaming,
+                file,
+                fork);
     }
 
     public static Order scheduled(long schedule, JobKind kind, Location location) {
@@ -104,7 +177,8 @@ public record Order(
                 mode,
                 acceptsIncomplete,
                 renaming,
-                file);
+                file,
+                fork);
     }
 
     public boolean restoresAllKeys() {

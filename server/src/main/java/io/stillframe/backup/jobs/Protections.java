@@ -55,6 +55,9 @@ public final class Protections {
     /** The oldest timestamp that the job needs. */
     OptionalLong neededBy(Job job) {
         Order order = job.order();
+        if (job.plan() instanceof RestorePlan plan && plan.rejoin() != null && !job.hasEnded()) {
+            return OptionalLong.of(plan.rejoin().wholeFrom());
+        }
         if (job.kind().loadsKeys()) {
             return mayGoBack(job) ? OptionalLong.of(job.restore().baselineAt()) : OptionalLong.empty();
         }

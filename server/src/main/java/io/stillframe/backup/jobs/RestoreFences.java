@@ -106,9 +106,7 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
     }
 
     private CompletableFuture<Boolean> isPristine(long asOf) {
-        return job.order().mode() != RestoreMode.REPLACE
-                ? hasHistory(asOf).thenApply(found -> !found)
-                : completedFuture(false);
+        return !job.order().mode().compares() ? hasHistory(asOf).thenApply(found -> !found) : completedFuture(false);
     }
 
     /** Whether any version up to this time is retained, a delete included. */

@@ -121,7 +121,7 @@ final class RestoreHolds {
      * that chain's place.
      */
     private static long heldFrom(Job job, Archive archive) {
-        return job.phase() == Phase.FOLLOWING
+        return job.phase() == Phase.FOLLOWING || job.chain().isEmpty()
                 ? job.asOf()
                 : Math.min(job.asOf(), archive.manifest(job.chain().getFirst()).asOf());
     }

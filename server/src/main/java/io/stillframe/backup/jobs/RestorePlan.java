@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseline what it goes back to if it is given up; null until its span is fenced
  * @param visibleAt a timestamp after all of its writes, once there will be no more
  * @param following where a standby stands. Any other restore stays at the start
+ * @param rejoin for a former source that is becoming a standby
  */
 record RestorePlan(
         Source source,
@@ -22,7 +23,8 @@ record RestorePlan(
         long expectedBytes,
         @Nullable Baseline baseline,
         OptionalLong visibleAt,
-        Following following)
+        Following following,
+        @Nullable Rejoin rejoin)
         implements Plan.Settled {
 
     /**
@@ -39,34 +41,40 @@ record RestorePlan(
             boolean mayLackKeys) {}
 
     static RestorePlan of(Source source, long asOf, Closure closure, Following following) {
-        return new RestorePlan(source, asOf, closure, 0, null, OptionalLong.empty(), following);
+        return new RestorePlan(source, asOf, closure, 0, null, OptionalLong.empty(), following, null);
     }
 
     RestorePlan fenced(Baseline start, long bytes) {
-        return new RestorePlan(source, asOf, closure.fenced(start.at()), bytes, start, visibleAt, following);
+        return new RestorePlan(source, asOf, closure.fenced(start.at()), bytes, start, visibleAt, following, rejoin);
     }
 
     /** For a dry run, which closes nothing. */
     RestorePlan comparingWith(long timestamp, long bytes) {
         return new RestorePlan(
-                source, asOf, closure, bytes, new Baseline(timestamp, false, false), visibleAt, following);
+                source, asOf, closure, bytes, new Baseline(timestamp, false, false), visibleAt, following, rejoin);
     }
 
     RestorePlan withVisibleAt(long timestamp) {
-        return new RestorePlan(source, asOf, closure, expectedBytes, baseline, OptionalLong.of(timestamp), following);
+        return new RestorePlan(
+                source, asOf, closure, expectedBytes, baseline, OptionalLong.of(timestamp), following, rejoin);
     }
 
     RestorePlan caughtUpTo(long reached) {
-        return new RestorePlan(source, reached, closure, expectedBytes, baseline, visibleAt, following.caughtUp());
+        return new RestorePlan(
+                source, reached, closure, expectedBytes, baseline, visibleAt, following.caughtUp(), rejoin);
     }
 
     RestorePlan withBaselineAt(long timestamp) {
         Baseline moved = new Baseline(timestamp, isPristine(), false);
-        return new RestorePlan(source, asOf, closure, expectedBytes, moved, visibleAt, following);
+        return new RestorePlan(source, asOf, closure, expectedBytes, moved, visibleAt, following, rejoin);
     }
 
     RestorePlan with(Following next) {
-        return new RestorePlan(source, asOf, closure, expectedBytes, baseline, visibleAt, next);
+        return new RestorePlan(source, asOf, closure, expectedBytes, baseline, visibleAt, next, rejoin);
+    }
+
+    RestorePlan rejoining(@Nullable Rejoin next) {
+        return new RestorePlan(source, asOf, closure, expectedBytes, baseline, visibleAt, following, next);
     }
 
     long baselineAt() {

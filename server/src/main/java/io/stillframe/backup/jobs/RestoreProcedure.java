@@ -12,6 +12,7 @@ final class RestoreProcedure implements Procedure {
     private final StandbyProcedure standbys;
     private final RollbackProcedure rollbacks;
     private final DryRunProcedure dryRuns;
+    private final RejoinProcedure rejoins;
 
     RestoreProcedure(
             Term term,
@@ -27,6 +28,7 @@ final class RestoreProcedure implements Procedure {
         standbys = new StandbyProcedure(term, store, new Standby(term, times, inheritance), load, fills);
         rollbacks = new RollbackProcedure(planner, load);
         dryRuns = new DryRunProcedure(term, planner, load);
+        rejoins = new RejoinProcedure(new RejoinPlanner(term, ledger, inheritance), load, rollbacks, ledger, schedules);
     }
 
     FencedLoad load() {
@@ -58,6 +60,7 @@ final class RestoreProcedure implements Procedure {
             case FOLLOW -> standbys;
             case REPLACE -> rollbacks;
             case DRY_RUN -> dryRuns;
+            case REJOIN -> rejoins;
         };
     }
 }

@@ -25,6 +25,9 @@ public interface SavedSchedules {
     /** How far the schedules have saved, by jobs or by rounds. It includes those that were dropped last. */
     List<Sighting> sightings();
 
+    /** Another cluster makes the backups from now on. */
+    void pauseAll();
+
     /** Has the schedule compare its key and progress with its collection. */
     void doubt(long schedule);
 

@@ -126,6 +126,11 @@ final class ScheduleStore implements SavedSchedules {
         }
     }
 
+    @Override
+    public void pauseAll() {
+        all().stream().filter(schedule -> !schedule.paused()).forEach(schedule -> save(schedule.withPaused(true)));
+    }
+
     /** How far a continuous schedule has come, by its rounds or by its jobs. */
     Reach reachOf(Schedule schedule) {
         return Objects.requireNonNullElse(reaches.get(Term.rowKey(schedule.id())), Reach.NONE)

@@ -1,7 +1,6 @@
 package io.stillframe.backup.schedule;
 
 import io.stillframe.backup.api.JobState;
-import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.jobs.Coordinator;
@@ -130,7 +129,7 @@ final class ScheduleView {
         return coordinator.all().stream()
                 .filter(job -> job.order().restoresAllKeys())
                 .max(Comparator.comparingLong(Job::id))
-                .filter(job -> job.order().mode() == RestoreMode.FOLLOW)
+                .filter(job -> job.order().mode().follows())
                 .map(Job::state)
                 .orElse(null);
     }

@@ -1,0 +1,52 @@
+package io.stillframe.backup.jobs;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.backup.work.Work;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes a former source a standby of its successor, without a copy. It is a rollback of all keys that stays closed: to
+ * this cluster's own state at the {@link Fork} or, if its history no longer reaches that, to the successor's newest backup. Until
+ * that is done, giving up leaves the keys as they were. From then on the job is a plain standby.
+ */
+record RejoinProcedure(
+        RejoinPlanner planner, FencedLoad load, RollbackProcedure rollbacks, Ledger ledger, SavedSchedules schedules)
+        implements Procedure {
+
+    @Override
+    public CompletableFuture<Job> step(Job job, PhaseRun run) {
+        return switch (job.phase()) {
+            case PREPARING -> planner.prepare(job, run, load.fences(job, run));
+            case FENCING ->
+                load.fence(job, run, _ -> completedFuture(new RestoreRanges.Division(List.of(), RangeStarts.NONE)));
+            case WORKING -> {
+                run.waitFor(job.chain().isEmpty() ? "its keys to go back to the fork" : "every key to be compared");
+                yield load.load(job, run, token -> workOf(job, token)).thenApply(_ -> asStandby(job, run));
+            }
+            case ERASING, UNFENCING, FINISHING, FOLLOWING, ENDED -> rollbacks.step(job, run);
+        };
+    }
+
+    private static Work workOf(Job job, long token) {
+        return job.chain().isEmpty()
+                ? new Work.Revert(
+                        token, requireNonNull(job.restore().rejoin()).fork().forkedAt())
+                : RollbackProcedure.comparison(job, token, false);
+    }
+
+    /** Moving the baseline gives up the way back to the former keys. */
+    private Job asStandby(Job job, PhaseRun run) {
+        if (!run.isStopped()) {
+            schedules.pauseAll();
+            ledger.noteSucceeded();
+        }
+        RestorePlan plan = job.restore();
+        return job.with(job.order().following())
+                .with(plan.withBaselineAt(plan.baselineAt()).rejoining(null))
+                .in(Phase.FOLLOWING);
+    }
+}
