@@ -27,6 +27,11 @@ public interface Connection {
     /** From the receiver only. Later frames may then arrive on this loop, in order, which saves handing each over. */
     default void preferLoop(Loop loop) {}
 
+    /** On its loop only. How many packets TCP has sent again so far, or 0 if the system does not tell. */
+    default long resentPackets() {
+        return 0;
+    }
+
     void close();
 
     /** Each role may do all that the ones before it may. */

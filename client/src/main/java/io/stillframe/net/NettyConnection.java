@@ -109,6 +109,11 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
     }
 
     @Override
+    public long resentPackets() {
+        return channel == null ? 0 : Transport.resentPackets(channel);
+    }
+
+    @Override
     public void preferLoop(Loop preferred) {
         if (preferred != preferredLoop && preferredLoop == loop && channel != null) {
             preferredLoop = preferred;

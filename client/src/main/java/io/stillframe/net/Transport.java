@@ -1,5 +1,6 @@
 package io.stillframe.net;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -50,6 +51,12 @@ public final class Transport {
 
     static SocketChannel newChannel() {
         return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    static long resentPackets(Channel channel) {
+        return channel instanceof EpollSocketChannel socket && socket.isActive()
+                ? socket.tcpInfo().totalRetrans()
+                : 0;
     }
 
     public static ServerChannel newServerChannel() {
