@@ -12,7 +12,7 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A context of Linux's asynchronous I/O, as in io_setup(2), for reads. Each read has one of a fixed number of slots. The
+ * A context of Linux's asynchronous I/O, as in io_setup(2). Each read or write has one of a fixed number of slots. The
  * C library has no functions for these calls. One thread at a time uses it.
  */
 final class Aio implements AutoCloseable {
@@ -21,9 +21,13 @@ final class Aio implements AutoCloseable {
     /** The kernel refuses a read that would make the submitting thread wait. */
     private static final int RWF_NOWAIT = 8;
 
-    // A struct iocb, on a little-endian machine. Its opcode stays 0, which is a read.
+    private static final int READ = 0;
+    private static final int WRITE = 1;
+
+    // A struct iocb, on a little-endian machine.
     private static final long REQUEST_BYTES = 64;
     private static final long REQUEST_FLAGS = 12;
+    private static final long REQUEST_OPCODE = 16;
     private static final long REQUEST_DESCRIPTOR = 20;
     private static final long REQUEST_BUFFER = 24;
     private static final long REQUEST_LENGTH = 32;
@@ -87,9 +91,23 @@ final class Aio implements AutoCloseable {
 
     /** Describes a read for a free slot. The file and the buffer must last until it has ended. */
     void prepare(int slot, int descriptor, long offset, long bufferAddress, int length) {
+        prepare(slot, READ, RWF_NOWAIT, descriptor, offset, bufferAddress, length);
+    }
+
+    /** The same for a write. Submitting it may wait, as for the change of the file's time. */
+    void prepareWrite(int slot, int descriptor, long offset, long bufferAddress, int length) {
+        prepare(slot, WRITE, 0, descriptor, offset, bufferAddress, length);
+    }
+
+    boolean isBusy() {
+        return inFlight > 0;
+    }
+
+    private void prepare(int slot, int opcode, int flags, int descriptor, long offset, long bufferAddress, int length) {
         long at = slot * REQUEST_BYTES;
         requests.set(JAVA_LONG, at, slot);
-        requests.set(JAVA_INT, at + REQUEST_FLAGS, RWF_NOWAIT);
+        requests.set(JAVA_INT, at + REQUEST_FLAGS, flags);
+        requests.set(JAVA_INT, at + REQUEST_OPCODE, opcode);
         requests.set(JAVA_INT, at + REQUEST_DESCRIPTOR, descriptor);
         requests.set(JAVA_LONG, at + REQUEST_BUFFER, bufferAddress);
         requests.set(JAVA_LONG, at + REQUEST_LENGTH, length);

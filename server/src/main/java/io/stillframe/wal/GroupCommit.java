@@ -158,20 +158,15 @@ final class GroupCommit {
         pending = new ArrayList<>(records.size());
         pendingBytes = BatchHeader.BYTES;
         pendingLocation += bytes;
-        long end = pendingLocation;
         parityDue = false;
         boolean summed = keepsParity;
         LogSegment segment = segments.forBatch(location, bytes);
         threads.write(() -> {
             ByteBuffer batch = buffer.fill(records, bytes);
-            segment.write(batch, location, batchChanges, batchKeptFrom);
+            segment.seal(batch, location, batchChanges, batchKeptFrom);
+            syncedEnd.write(segment, location, batch, needed);
             if (summed) {
                 parity.add(segment, location, batch);
-            }
-            if (needed) {
-                syncedEnd.enclose(location, end);
-            } else {
-                syncedEnd.moveTo(location);
             }
             return () -> onWritten(batchChanges, callbacks);
         });

@@ -4,9 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.stillframe.disk.BlockFile;
+import io.stillframe.disk.BlockWriter;
 import io.stillframe.disk.FailedReadException;
 import io.stillframe.disk.Folders;
 import io.stillframe.disk.PageCache;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -17,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,12 +37,15 @@ final class LocalDirectory implements LogDirectory {
 
     private final Path path;
     private final URI uri;
-    private final Set<FileChannel> channels = ConcurrentHashMap.newKeySet();
+    private final BlockFile.Access access;
+    private final Set<LocalFile> files = ConcurrentHashMap.newKeySet();
+    private final List<BlockWriter> writers = new ArrayList<>();
     private boolean closed;
 
     LocalDirectory(Path path) throws IOException {
         this.path = Folders.open(path);
         this.uri = this.path.toUri();
+        this.access = BlockFile.Access.of(this.path);
     }
 
     @Override
@@ -51,8 +58,26 @@ final class LocalDirectory implements LogDirectory {
     @Override
     public synchronized File open(String name) throws IOException {
         FileChannel channel = FileChannel.open(resolve(name), CREATE, READ, WRITE);
-        channels.add(channel);
-        return new LocalFile(resolve(name), channel);
+        LocalFile file = new LocalFile(resolve(name), channel);
+        files.add(file);
+        return file;
+    }
+
+    @Override
+    public synchronized Writer newWriter() {
+        BlockWriter writer = new BlockWriter(true);
+        writers.add(writer);
+        return new Writer() {
+            @Override
+            public void write(File file, long offset, ByteBuffer bytes) throws IOException {
+                writer.write(((LocalFile) file).blocks, offset, bytes);
+            }
+
+            @Override
+            public void sync() throws IOException {
+                writer.sync();
+            }
+        };
     }
 
     @Override
@@ -78,12 +103,15 @@ final class LocalDirectory implements LogDirectory {
     @Override
     public synchronized void close() {
         closed = true;
-        for (FileChannel channel : channels) {
-            try {
-                channel.close();
-            } catch (IOException e) {
-                LOG.warn("Could not close a file in {}", path, e);
-            }
+        writers.forEach(writer -> closeOrWarn(writer::close));
+        files.forEach(file -> closeOrWarn(file::close));
+    }
+
+    private void closeOrWarn(Closeable open) {
+        try {
+            open.close();
+        } catch (IOException e) {
+            LOG.warn("Could not close a file in {}", path, e);
         }
     }
 
@@ -108,10 +136,12 @@ final class LocalDirectory implements LogDirectory {
     private final class LocalFile implements File {
         private final Path file;
         private final FileChannel channel;
+        private final BlockFile blocks;
 
         LocalFile(Path file, FileChannel channel) {
             this.file = file;
             this.channel = channel;
+            this.blocks = new BlockFile(file, channel, access);
         }
 
         @Override
@@ -141,6 +171,7 @@ final class LocalDirectory implements LogDirectory {
 
         @Override
         public void write(long offset, ByteBuffer bytes) throws IOException {
+            blocks.forgetLastBlock();
             int written = 0;
             while (written < bytes.remaining()) {
                 int length = Math.min(bytes.remaining() - written, CALL_BYTES_MAX);
@@ -155,7 +186,8 @@ final class LocalDirectory implements LogDirectory {
 
         @Override
         public void close() throws IOException {
-            channels.remove(channel);
+            files.remove(this);
+            blocks.close();
             channel.close();
         }
     }

@@ -17,6 +17,9 @@ public interface LogDirectory extends AutoCloseable {
     /** Opens a file, creating it if it is missing. */
     File open(String name) throws IOException;
 
+    /** A writer for one thread at a time. It closes with the folder. */
+    Writer newWriter();
+
     /** Makes later reads of a file that has just been synced come from the disk, and not from the system's cache. */
     void dropCached(String name);
 
@@ -30,6 +33,15 @@ public interface LogDirectory extends AutoCloseable {
     /** Closes every open file. Later calls fail. */
     @Override
     void close();
+
+    /** The fast way to write, for bytes that are synced at once and have nothing of value behind them. */
+    interface Writer {
+        /** The bytes reach the disk in any order, by the next sync. The rest of their last 4 KiB may become zeros. */
+        void write(File file, long offset, ByteBuffer bytes) throws IOException;
+
+        /** Waits for all the writes at once. Only those to the first file may have extended it. */
+        void sync() throws IOException;
+    }
 
     /** An open file. One thread may read it while another writes. */
     interface File {

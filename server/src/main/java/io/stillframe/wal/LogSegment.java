@@ -14,13 +14,15 @@ record LogSegment(SegmentFile source, long start) {
         return Math.max(source.bytes(), offsetOf(end));
     }
 
-    /** Writes and syncs a batch, whose buffer starts with room for the header. */
-    void write(ByteBuffer batch, long location, long changes, long keptFrom) throws IOException {
+    /** Fills in the header of a batch, whose buffer starts with room for it. */
+    void seal(ByteBuffer batch, long location, long changes, long keptFrom) {
         int bodyBytes = batch.limit() - BatchHeader.BYTES;
         int checksum = Checksums.of(batch, BatchHeader.BYTES, bodyBytes);
         BatchHeader header = new BatchHeader(location, changes, keptFrom, bodyBytes, checksum);
         batch.put(0, header.encode(source.salt()), 0, BatchHeader.BYTES);
-        source.file().write(offsetOf(location), batch);
-        source.file().sync();
+    }
+
+    void write(LogDirectory.Writer writer, long location, ByteBuffer batch) throws IOException {
+        writer.write(source.file(), offsetOf(location), batch);
     }
 }

@@ -22,12 +22,10 @@ final class SegmentFiles {
     private static final String SPARE = "spare";
 
     /** Zeros are synced a little at a time, or they would queue up in front of a batch. */
-    private static final int ZEROING_STEP_BYTES = 1 << 20;
-
-    /** Linux caches a file in pieces as large as its first writes, and each later sync goes over a whole piece. */
-    private static final int ZEROING_WRITE_BYTES = 32 << 10;
+    private static final ByteBuffer ZEROS = ByteBuffer.allocate(1 << 20);
 
     private final LogDirectory directory;
+    private final LogDirectory.Writer writer;
     private final RandomGenerator random;
     private final long recycledBytesMax;
     private final EndMark endMark;
@@ -36,6 +34,7 @@ final class SegmentFiles {
 
     SegmentFiles(LogDirectory directory, RandomGenerator random, WalOptions options) {
         this.directory = directory;
+        this.writer = directory.newWriter();
         this.random = random;
         this.recycledBytesMax = 2 * options.segmentBytesMax();
         this.endMark = new EndMark(directory);
@@ -113,11 +112,11 @@ final class SegmentFiles {
         long salt = random.nextLong() | 1;
         LogDirectory.File file = directory.open(SPARE);
         for (long size = file.size(); size < bytesMin; size = file.size()) {
-            writeZeros(file, size, Math.min(size + ZEROING_STEP_BYTES, bytesMin));
-            file.sync();
+            writer.write(file, size, ZEROS.slice(0, (int) Math.min(ZEROS.limit(), bytesMin - size)));
+            writer.sync();
         }
-        file.write(0, SegmentFile.header(sequence, salt));
-        file.sync();
+        writer.write(file, 0, SegmentFile.header(sequence, salt));
+        writer.sync();
         directory.rename(SPARE, SegmentFile.name(sequence));
         directory.sync();
         hasSpare = false;
@@ -156,11 +155,5 @@ final class SegmentFiles {
             directory.delete(segment.name());
         }
         directory.sync();
-    }
-
-    private static void writeZeros(LogDirectory.File file, long start, long end) throws IOException {
-        for (long offset = start; offset < end; offset += ZEROING_WRITE_BYTES) {
-            file.write(offset, ByteBuffer.allocate((int) Math.min(ZEROING_WRITE_BYTES, end - offset)));
-        }
     }
 }

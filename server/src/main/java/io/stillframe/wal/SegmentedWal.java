@@ -248,7 +248,10 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
      */
     private static Recovery.Result withNewSegment(Recovery.Result found, SegmentFile file) throws IOException {
         LogSegment segment = new LogSegment(file, found.end());
-        segment.write(ByteBuffer.allocate(BatchHeader.BYTES), found.end(), found.changes(), found.keptFrom());
+        ByteBuffer batch = ByteBuffer.allocate(BatchHeader.BYTES);
+        segment.seal(batch, found.end(), found.changes(), found.keptFrom());
+        file.file().write(segment.offsetOf(found.end()), batch);
+        file.file().sync();
         List<LogSegment> segments = new ArrayList<>(found.segments());
         segments.add(segment);
         return new Recovery.Result(segments, found.end() + BatchHeader.BYTES, found.changes(), found.keptFrom());

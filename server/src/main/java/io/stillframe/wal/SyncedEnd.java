@@ -25,6 +25,7 @@ final class SyncedEnd {
     private static final int SECOND_OFFSET = ParitySums.SECTOR_BYTES;
 
     private final LogDirectory.File file;
+    private final LogDirectory.Writer writer;
     private int nextOffset;
     private long noted;
 
@@ -43,6 +44,7 @@ final class SyncedEnd {
             directory.sync();
         }
         file = directory.open(NAME);
+        writer = directory.newWriter();
     }
 
     /** Earlier releases may leave the file missing or torn, so after them that proves nothing. */
@@ -66,16 +68,27 @@ final class SyncedEnd {
         }
     }
 
-    /** Blocks. Call it after a new batch has been synced, which begins or ends there. */
-    void moveTo(long end) throws IOException {
-        file.write(nextOffset, note(end));
-        file.sync();
+    /** Blocks until the batch is on disk. The loss of one that is not {@code needed} is no damage. */
+    void write(LogSegment segment, long location, ByteBuffer batch, boolean needed) throws IOException {
+        segment.write(writer, location, batch);
+        writer.sync();
+        if (needed) {
+            enclose(location, location + batch.limit());
+        } else {
+            moveTo(location);
+        }
+    }
+
+    /** Call it after a new batch has been synced, which begins or ends there. */
+    private void moveTo(long end) throws IOException {
+        writer.write(file, nextOffset, note(end));
+        writer.sync();
         nextOffset = SECOND_OFFSET - nextOffset;
         noted = end;
     }
 
     /** Leaves a note at each end of a new batch, so that its loss shows even if the newer note is lost with it. */
-    void enclose(long start, long end) throws IOException {
+    private void enclose(long start, long end) throws IOException {
         if (noted != start) {
             moveTo(start);
         }

@@ -6,8 +6,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +109,28 @@ public final class SimFolder {
         }
 
         @Override
+        public Writer newWriter() {
+            return new Writer() {
+                private final Set<OpenFile> written = new LinkedHashSet<>();
+
+                @Override
+                public void write(File file, long offset, ByteBuffer bytes) throws IOException {
+                    file.write(offset, bytes);
+                    written.add((OpenFile) file);
+                }
+
+                @Override
+                public void sync() throws IOException {
+                    for (OpenFile file : written) {
+                        file.flush();
+                    }
+                    written.clear();
+                    Trail.take(Trail.Step.SYNC, "of a file");
+                }
+            };
+        }
+
+        @Override
         public void dropCached(String name) {
             files.get(name).dropCached();
         }
@@ -191,12 +215,16 @@ public final class SimFolder {
 
             @Override
             public void sync() throws IOException {
+                flush();
+                Trail.take(Trail.Step.SYNC, "of a file");
+            }
+
+            void flush() throws IOException {
                 beforeChange();
                 if (syncsUntilFailure-- == 0) {
                     file().failSync(failureRandom);
                     throw new FailedSync();
                 }
-                Trail.take(Trail.Step.SYNC, "of a file");
                 file().sync();
             }
 
