@@ -51,7 +51,7 @@ public final class AsyncClient implements AutoCloseable {
     final Loop loop;
     final ClientOptions options;
     final RunLine runLine;
-    private final Attachments attachments;
+    final Attachments attachments;
     private final Anchors anchors = new Anchors();
     private final Queue<Runnable> onClose = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
@@ -114,7 +114,8 @@ public final class AsyncClient implements AutoCloseable {
 
     /** See {@link StillframeClient#getAsOf}. */
     public CompletableFuture<Version> getAsOf(Key key, long asOf) {
-        return repeatable(new Request.Get(List.of(key), asOf), asOf, AsyncClient::onlyVersion);
+        return repeatable(
+                new Request.Get(List.of(key), asOf), asOf, AsyncClient::onlyVersion, Operation.OnPause.FOLLOW);
     }
 
     /** See {@link StillframeClient#multiGet(List)}. */
@@ -124,7 +125,7 @@ public final class AsyncClient implements AutoCloseable {
 
     /** See {@link StillframeClient#multiGet(List, long)}. */
     public CompletableFuture<List<Version>> multiGet(List<Key> keys, long asOf) {
-        return onLoop(attachment -> {
+        return readAcrossSwitchovers(attachment -> {
             Validation.check(new Request.Get(keys, asOf));
             attachment.checkIsOwn(asOf);
             return new MultiGet(attachment.dispatcher(), attachment.clock(), keys).read(asOf);
@@ -133,7 +134,7 @@ public final class AsyncClient implements AutoCloseable {
 
     /** See {@link StillframeClient#snapshot}. */
     public CompletableFuture<Snapshot> snapshot(List<Key> keys) {
-        return onLoop(attachment -> {
+        return readAcrossSwitchovers(attachment -> {
             Validation.check(new Request.Get(keys, Request.LATEST));
             return new MultiGet(attachment.dispatcher(), attachment.clock(), keys).snapshot();
         });
@@ -157,7 +158,7 @@ public final class AsyncClient implements AutoCloseable {
     /** See {@link StillframeClient#scan(Span, long, int, Direction)}. */
     public CompletableFuture<ScanPage> scan(Span span, long asOf, int limit, Direction direction) {
         Objects.requireNonNull(direction);
-        return onLoop(attachment -> {
+        return readAcrossSwitchovers(attachment -> {
             Validation.check(new Request.Scan(span, asOf, limit, Request.NO_JOB));
             attachment.checkIsOwn(asOf);
             Dispatcher dispatcher = attachment.dispatcher();
@@ -253,7 +254,7 @@ public final class AsyncClient implements AutoCloseable {
 
     /** A timestamp at or after every write acknowledged so far in the span. A narrow span asks fewer nodes. */
     public CompletableFuture<Long> now(Span span) {
-        return onLoop(attachment -> {
+        return readAcrossSwitchovers(attachment -> {
             Validation.checkSpan(span);
             return attachment.clock().now(span);
         });
@@ -264,12 +265,12 @@ public final class AsyncClient implements AutoCloseable {
      * refusal fails the future. A get whose keys lie in several ranges is answered with the first range's redirect.
      */
     public CompletableFuture<Response> send(Request request) {
-        return repeatable(request, 0, Function.identity());
+        return repeatable(request, 0, Function.identity(), Operation.OnPause.FAIL);
     }
 
     /** Makes a control call, once, to the first of the configured nodes that can be reached. */
     public <R> CompletableFuture<R> call(Call<R> call, Duration timeout) {
-        return onLoop(attachment -> Errand.once(call, attachment.control().wayTo(options.addresses(), timeout)));
+        return onLoop(attachment -> Errand.once(call, attachment.control().wayTo(attachment.addresses(), timeout)));
     }
 
     /** Makes a control call, once, to one node. */
@@ -340,12 +341,34 @@ public final class AsyncClient implements AutoCloseable {
         });
     }
 
-    private <T> CompletableFuture<T> repeatable(Request request, long usersTimestamp, Function<Response, T> toResult) {
+    private <T> CompletableFuture<T> repeatable(
+            Request request, long usersTimestamp, Function<Response, T> toResult, Operation.OnPause onPause) {
         return attachments.request(attachment -> {
             attachment.checkIsOwn(usersTimestamp);
             Dispatcher dispatcher = attachment.dispatcher();
-            return dispatcher.submit(new RepeatableOperation<>(dispatcher, request, usersTimestamp, toResult));
+            return dispatcher.submit(new RepeatableOperation<>(dispatcher, request, usersTimestamp, toResult, onPause));
         });
+    }
+
+    /** For a read of several requests, which must all go to one cluster. */
+    private <T> CompletableFuture<T> readAcrossSwitchovers(Function<Attachment, CompletableFuture<T>> read) {
+        return readAcrossSwitchovers(read, loop.nanoTime());
+    }
+
+    private <T> CompletableFuture<T> readAcrossSwitchovers(
+            Function<Attachment, CompletableFuture<T>> read, long startNanos) {
+        long interruptions = attachments.interruptions();
+        CompletableFuture<T> result = new CompletableFuture<>();
+        onLoop(read).whenComplete((value, failure) -> {
+            if (failure != null
+                    && attachments.isFromInterruption(failure, interruptions)
+                    && loop.nanoTime() - startNanos < options.timeout().toNanos()) {
+                readAcrossSwitchovers(read, startNanos).whenComplete(Futures.into(result));
+            } else {
+                Futures.into(result).accept(value, failure);
+            }
+        });
+        return result;
     }
 
     private <T> CompletableFuture<T> onLoop(Function<Attachment, CompletableFuture<T>> action) {

@@ -27,7 +27,8 @@ record Attachment(
         RpcCaller control,
         Dispatcher dispatcher,
         SnapshotClock clock,
-        long formerTime) {
+        long formerTime,
+        List<String> addresses) {
     static Attachment open(
             ClientEnvironment environment,
             Loop loop,
@@ -35,7 +36,8 @@ record Attachment(
             Self self,
             AtomicLong highestSeen,
             ClusterPin pin,
-            long formerTime) {
+            long formerTime,
+            Pause.Owner owner) {
         RpcCaller data = new RpcCaller(environment, loop, self, pin);
         RpcCaller control = data.withCheck(pin.orUnformed());
         Dispatcher dispatcher = new Dispatcher(
@@ -46,8 +48,10 @@ record Attachment(
                 options,
                 highestSeen,
                 environment.gatheredReads(),
-                new EarlyDeletes(formerTime));
-        return new Attachment(pin, data, control, dispatcher, new SnapshotClock(dispatcher), formerTime);
+                new EarlyDeletes(formerTime),
+                owner);
+        return new Attachment(
+                pin, data, control, dispatcher, new SnapshotClock(dispatcher), formerTime, options.addresses());
     }
 
     /** Refuses a timestamp that may name a moment of a former cluster. This one held other data then, or none. */

@@ -2,28 +2,37 @@ package io.stillframe.client;
 
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.FindOrigin;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Origin;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a client's {@link Attachment}, and replaces it if the client follows restores. It moves only to a cluster that an
- * operator has declared the successor, since to a client that is cut off a drill looks just like a recovery. In case that
- * was a mistake, it also stays while any node of its own cluster answers.
+ * Keeps a client's {@link Attachment}, and replaces it after a switchover, which loses nothing, or if the client follows restores.
+ *
+ * <p>After a restore it moves only to a cluster that an operator has declared the successor, since to a client that is cut off a drill
+ * looks just like a recovery. In case that was a mistake, it also stays while any node of its own cluster answers.
  */
-final class Attachments {
+final class Attachments implements Pause.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Attachments.class);
     private static final Duration SILENCE = Duration.ofSeconds(3);
+
+    /** How long an attachment is kept that is not in use. A thread may be about to submit to one that the client has left. */
+    private static final Duration SPARE_TIME = Duration.ofSeconds(10);
 
     /** While the listener runs, its requests go to the restored cluster, and so do those that are chained to them. */
     private record Listening(Attachment next, ThreadLocal<Boolean> inside) {
@@ -52,6 +61,12 @@ final class Attachments {
     private volatile @Nullable Listening listening;
     private volatile boolean closed;
 
+    /** Those that it has left, and the one that it expects to move to. */
+    private final Set<Attachment> spares = new CopyOnWriteArraySet<>();
+
+    private final AtomicLong interruptions = new AtomicLong();
+    private @Nullable Attachment expected;
+
     Attachments(
             ClientEnvironment environment,
             Loop loop,
@@ -65,7 +80,7 @@ final class Attachments {
         this.self = self;
         this.listenerThread = listenerThread;
         originSearch = new OriginSearch(environment, loop, this::followIfRestored);
-        attachment = attach(options.clusterId(), highestSeen, 0);
+        attachment = attach(options.clusterId(), options.addresses(), highestSeen, 0);
     }
 
     Attachment current() {
@@ -90,7 +105,97 @@ final class Attachments {
     CompletableFuture<Void> close() {
         closed = true;
         Listening now = listening;
-        return now == null ? close(attachment) : CompletableFuture.allOf(close(now.next()), close(attachment));
+        return CompletableFuture.allOf(
+                Stream.of(Stream.ofNullable(now).map(Listening::next), spares.stream(), Stream.of(attachment))
+                        .flatMap(Function.identity())
+                        .map(this::close)
+                        .toArray(CompletableFuture[]::new));
+    }
+
+    /** Changes whenever a pause begins or ends. Any thread may ask. */
+    long interruptions() {
+        return interruptions.get();
+    }
+
+    /** Whether the failure may come from a timestamp that a switchover has outdated, so that a new start would fare better. */
+    boolean isFromInterruption(Throwable failure, long interruptionsBefore) {
+        return interruptions() != interruptionsBefore
+                && switch (Futures.codeOf(failure)) {
+                    case TOOOLD, RESTORING -> true;
+                    case UNAVAILABLE -> Futures.messageOf(failure).equals(Dispatcher.MOVED);
+                    default -> false;
+                };
+    }
+
+    @Override
+    public void onInterruption() {
+        interruptions.incrementAndGet();
+    }
+
+    /** Connections and routes take several round trips, which the pause has time for. */
+    @Override
+    public void expect(FindSuccessor.Successor successor) {
+        if (followsSwitchovers() && !isExpected(successor)) {
+            Attachment next = attachTo(successor);
+            expected = next;
+            keepForAWhile(next);
+            next.dispatcher().locator.fetchAll().thenRun(next.dispatcher().nodes::connectToAll);
+        }
+    }
+
+    @Override
+    public @Nullable Dispatcher moveTo(FindSuccessor.@Nullable Successor successor) {
+        Attachment old = attachment;
+        if (!followsSwitchovers()) {
+            return null;
+        }
+        Attachment next;
+        if (successor == null) {
+            next = attach(old.pin().clusterId(), old.addresses(), new AtomicLong(), old.formerTime());
+        } else {
+            LOG.info("Cluster {} has moved to {}", old.pin().clusterId(), successor.addresses());
+            next = isExpected(successor) ? Objects.requireNonNull(expected) : attachTo(successor);
+        }
+        expected = null;
+        keepForAWhile(old);
+        attachment = next;
+        spares.remove(next);
+        if (closed) {
+            close();
+        }
+        return next.dispatcher();
+    }
+
+    /** A client inside a node speaks for Redis clients. */
+    @Override
+    public List<String> usableAddresses(FindSuccessor.Successor successor) {
+        return self == Self.CLIENT ? successor.addresses() : successor.redisAddresses();
+    }
+
+    private boolean followsSwitchovers() {
+        return self == Self.CLIENT && !closed && (options.clusterId() == null || options.onRestore() != null);
+    }
+
+    private boolean isExpected(FindSuccessor.Successor successor) {
+        return expected != null && successor.clusterId().equals(expected.pin().clusterId());
+    }
+
+    /** The nodes refuse a former cluster's timestamps by their tags. A client that follows restores looks for one at its first addresses too. */
+    private Attachment attachTo(FindSuccessor.Successor successor) {
+        Stream<String> first = options.onRestore() == null ? Stream.empty() : options.addresses().stream();
+        List<String> addresses =
+                Stream.concat(successor.addresses().stream(), first).distinct().toList();
+        return attach(successor.clusterId(), addresses, new AtomicLong(), 0);
+    }
+
+    private void keepForAWhile(Attachment spare) {
+        spares.add(spare);
+        loop.schedule(SPARE_TIME, () -> {
+            if (spare != attachment) {
+                expected = expected == spare ? null : expected;
+                spare.drain().thenRun(() -> spares.remove(spare));
+            }
+        });
     }
 
     /** A node that stops does not wait, since it tells nobody the outcome of its writes. */
@@ -101,9 +206,11 @@ final class Attachments {
         return open.drain();
     }
 
-    private Attachment attach(@Nullable String clusterId, AtomicLong highestSeen, long formerTime) {
+    private Attachment attach(
+            @Nullable String clusterId, List<String> addresses, AtomicLong highestSeen, long formerTime) {
         ClusterPin pin = new ClusterPin(clusterId, options.onRestore() == null ? other -> {} : originSearch::ask);
-        return Attachment.open(environment, loop, options, self, highestSeen, pin, formerTime);
+        return Attachment.open(
+                environment, loop, options.withAddresses(addresses), self, highestSeen, pin, formerTime, this);
     }
 
     private CompletableFuture<Void> followIfRestored(FindOrigin.Reply found) {
@@ -141,7 +248,7 @@ final class Attachments {
     }
 
     private CompletableFuture<Void> move(Attachment old, Origin origin) {
-        Attachment next = attach(origin.clusterId(), new AtomicLong(), old.highestGiven());
+        Attachment next = attach(origin.clusterId(), old.addresses(), new AtomicLong(), old.highestGiven());
         CompletableFuture<Void> told = CompletableFuture.runAsync(() -> tellListener(origin, next), listenerThread);
         return Futures.on(loop, told).whenComplete((unused, failure) -> {
             if (failure != null) {

@@ -50,6 +50,10 @@ public record ClientOptions(
         return of(List.of(addresses));
     }
 
+    ClientOptions withAddresses(List<String> others) {
+        return new ClientOptions(others, timeout, outstandingBytesMax, clusterId, onRestore);
+    }
+
     public ClientOptions withTimeout(Duration newTimeout) {
         return new ClientOptions(addresses, newTimeout, outstandingBytesMax, clusterId, onRestore);
     }
@@ -58,7 +62,7 @@ public record ClientOptions(
         return new ClientOptions(addresses, timeout, bytes, clusterId, onRestore);
     }
 
-    /** Uses only the cluster with this id, which {@code stillframe status} shows, from the first request on. */
+    /** Uses only the cluster with this id, which {@code stillframe status} shows, from the first request on. It then follows no switchover. */
     public ClientOptions withCluster(String id) {
         return new ClientOptions(addresses, timeout, outstandingBytesMax, id, onRestore);
     }

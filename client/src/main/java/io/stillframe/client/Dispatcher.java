@@ -28,8 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
     static final String CLOSED = "the client is closed";
 
+    static final String MOVED = "the cluster has moved during the request";
     static final Duration DRAIN_TIME_MAX = Duration.ofNanos(Limits.RETRY_WINDOW_NANOS);
 
+    private static final String TOO_MUCH = "the client has too much outstanding; wait for some answers";
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(100);
     private static final long SPLIT_CHECK_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -40,6 +42,7 @@ final class Dispatcher {
     final Locator locator;
     final SearchPace searchPace;
     final Successors successors = new Successors(this);
+    final Pause pause;
     final Session session;
     final TransactionBacklog transactionBacklog;
     final KeyLines lines = new KeyLines();
@@ -85,7 +88,9 @@ final class Dispatcher {
             ClientOptions options,
             AtomicLong highestSeen,
             MemoryBudget gathered,
-            EarlyDeletes earlyDeletes) {
+            EarlyDeletes earlyDeletes,
+            Pause.Owner owner) {
+        pause = new Pause(this, owner);
         this.earlyDeletes = earlyDeletes;
         this.gathered = gathered;
         this.highestSeen = highestSeen;
@@ -108,7 +113,7 @@ final class Dispatcher {
     /** Any thread may call this. */
     <T> CompletableFuture<T> submit(Operation<T> operation) {
         if (!budget.tryTake(operation.bytes)) {
-            return Futures.failed(ErrorCode.OVERLOADED, "the client has too much outstanding; wait for some answers");
+            return Futures.failed(ErrorCode.OVERLOADED, TOO_MUCH);
         }
         if (loop.inLoop()) {
             start(operation);
@@ -116,6 +121,31 @@ final class Dispatcher {
             handOver(() -> start(operation), operation.result);
         }
         return operation.result;
+    }
+
+    /** Takes over an operation that began in another cluster. The room that it had there is its own here too. */
+    void adopt(Operation<?> operation, long startNanos) {
+        if (budget.tryTake(operation.bytes)) {
+            start(operation);
+            operation.startNanos = startNanos;
+        } else {
+            operation.failUnstarted(ErrorCode.OVERLOADED, TOO_MUCH);
+        }
+    }
+
+    /** Oldest first. */
+    List<Operation<?>> outstanding() {
+        return List.copyOf(oldestFirst.values());
+    }
+
+    /** What the task wakes is dispatched only afterwards, and so in order. */
+    void atOnce(Runnable task) {
+        boolean wasDispatching = dispatching;
+        dispatching = true;
+        task.run();
+        if (!wasDispatching) {
+            dispatchWoken();
+        }
     }
 
     /** Runs a task on the loop. A closed client's loop may be gone, and then nothing else would fail the result. */
@@ -243,7 +273,7 @@ final class Dispatcher {
 
     private void start(Operation<?> operation) {
         if (closed) {
-            operation.result.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, CLOSED));
+            operation.failUnstarted(ErrorCode.UNAVAILABLE, CLOSED);
             return;
         }
         operation.serial = ++lastSerial;
@@ -298,6 +328,9 @@ final class Dispatcher {
                 return;
             }
             operation.abandonAttempt();
+        }
+        if (pause.keeps(operation)) {
+            return;
         }
         if (operation.isHeldBack()) {
             if (range != null && range.leader != RangeDescriptor.NO_NODE) {

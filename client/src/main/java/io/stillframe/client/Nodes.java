@@ -64,6 +64,12 @@ final class Nodes {
         return connection;
     }
 
+    void connectToAll() {
+        ids.forEach(id -> {
+            var unused = connection(id);
+        });
+    }
+
     /** Returns whether any address was news. */
     boolean learn(Map<Integer, String> found) {
         boolean news = !addresses.entrySet().containsAll(found.entrySet());

@@ -11,6 +11,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.RpcConnection;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,16 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     /** Roughly what an operation costs in memory beyond its keys and values. */
     private static final int OVERHEAD_BYTES = 512;
+
+    /** What becomes of it if its cluster is paused for a switchover. */
+    enum OnPause {
+        /** It waits, and goes on in the successor. */
+        FOLLOW,
+        /** It waits. If the cluster moves it fails, since the read that it is a part of must begin again. */
+        WAIT,
+        /** It is sent all the same, and fails if it is refused. A transaction's step must not hold up the pause. */
+        FAIL
+    }
 
     final Dispatcher dispatcher;
     final Key key;
@@ -71,7 +82,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
     /** Whether it waits for the answer to a question of its own. */
     boolean asking;
 
-    private final Function<Response, T> toResult;
+    final Function<Response, T> toResult;
     private @Nullable RpcConnection askedForTime;
     private @Nullable RpcConnection sentOn;
     private @Nullable NodeWindow sentThrough;
@@ -80,6 +91,10 @@ abstract class Operation<T> implements RpcConnection.Listener {
     private int retries;
     private boolean unsettled;
     private boolean finished;
+    private boolean turnedAway;
+
+    /** Keeps its place in the order of the cluster that the client has moved to, until its outcome here is known. */
+    private @Nullable Operation<T> heir;
 
     /** The size comes first, since the check that finds it refuses a request that has no key. */
     Operation(Dispatcher dispatcher, int requestBytes, Key key, Function<Response, T> toResult) {
@@ -100,6 +115,20 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     /** Handles a refusal that means different things to different requests. */
     abstract void onRefused(Response.Failure failure);
+
+    OnPause onPause() {
+        return OnPause.WAIT;
+    }
+
+    /** Only for one that follows. */
+    Operation<T> copyFor(Dispatcher next) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** A read that a pause refuses as it does this operation. */
+    Request probe() {
+        return new Request.Get(List.of(key), Request.LATEST);
+    }
 
     /** Whether the operation must stay put for now. Whatever holds it will wake it. */
     boolean isHeldBack() {
@@ -182,6 +211,11 @@ abstract class Operation<T> implements RpcConnection.Listener {
     /** Whether some attempt may have been applied, or may yet be, without the client knowing. */
     final boolean isUnsettled() {
         return unsettled;
+    }
+
+    /** Whether a closed cluster has refused it for good. */
+    final boolean isTurnedAway() {
+        return turnedAway;
     }
 
     /** Whether its caller has ended the future or gone, and no attempt is left to account for. */
@@ -308,6 +342,50 @@ abstract class Operation<T> implements RpcConnection.Listener {
         result.completeExceptionally(new StillframeException(code, reason));
     }
 
+    final void failUnstarted(ErrorCode code, String reason) {
+        finished = true;
+        result.completeExceptionally(new StillframeException(code, reason));
+    }
+
+    final void failUnlessFinished(ErrorCode code, String reason) {
+        if (!finished) {
+            fail(code, reason);
+        }
+    }
+
+    /** Has it go on in another cluster. While an attempt may land here, it is only given its place there. */
+    final void passOnTo(Dispatcher next) {
+        if (finished) {
+            return;
+        }
+        if (!mayWrite()) {
+            abandonAttempt();
+        }
+        if (onPause() != OnPause.FOLLOW) {
+            fail(ErrorCode.UNAVAILABLE, Dispatcher.MOVED);
+            return;
+        }
+        if (heir == null) {
+            Operation<T> copy = copyFor(next);
+            copy.goneNanos = goneNanos;
+            copy.problem = problem;
+            copy.unsettled = true;
+            copy.asking = true;
+            heir = copy;
+            next.adopt(copy, startNanos);
+        }
+        Operation<T> copy = heir;
+        if (!mayStillLand()) {
+            heir = null;
+            finish();
+            copy.result.whenComplete(Futures.into(result));
+            result.whenComplete((unused, unusedFailure) -> copy.result.cancel(false));
+            copy.unsettled = false;
+            copy.asking = false;
+            copy.wake();
+        }
+    }
+
     /** Ends the operation without an answer. It says that nothing was written only if that is certain. */
     final void giveUp(String why) {
         abandonAttempt();
@@ -320,6 +398,10 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     private void onFailure(Response.Failure failure) {
         problem = failure.message();
+        if (FailureKind.isPausedOrClosed(failure)) {
+            onPausedOrClosed(failure);
+            return;
+        }
         if (!unsettled && FailureKind.OUTAGE_IN_DOUBT.matches(failure)) {
             // It may last for minutes, and retries would hold up the requests that can be served.
             fail(failure.code(), failure.message());
@@ -334,6 +416,16 @@ abstract class Operation<T> implements RpcConnection.Listener {
             case OVERLOADED -> onOverloaded(failure.message());
             default -> onRefused(failure);
         }
+    }
+
+    private void onPausedOrClosed(Response.Failure failure) {
+        if (onPause() == OnPause.FAIL) {
+            fail(failure.code(), failure.message());
+            return;
+        }
+        turnedAway = FailureKind.CLUSTER_CLOSED.matches(failure);
+        unsettled &= !turnedAway;
+        dispatcher.pause.onRefused(this);
     }
 
     private void onOverloaded(String reason) {
@@ -368,5 +460,8 @@ abstract class Operation<T> implements RpcConnection.Listener {
         leaveQueue();
         dispatcher.remove(this);
         onFinished();
+        if (heir != null) {
+            heir.failUnlessFinished(ErrorCode.UNKNOWN, "its outcome was settled by the former cluster");
+        }
     }
 }

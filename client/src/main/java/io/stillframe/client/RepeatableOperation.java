@@ -14,12 +14,41 @@ import java.util.function.Function;
 final class RepeatableOperation<T> extends Operation<T> {
     private final Request request;
     private final long usersTimestamp;
+    private final OnPause onPause;
 
     /** {@code usersTimestamp} is the request's read timestamp if it came from outside the cluster, and otherwise 0. */
     RepeatableOperation(Dispatcher dispatcher, Request request, long usersTimestamp, Function<Response, T> toResult) {
+        this(dispatcher, request, usersTimestamp, toResult, OnPause.WAIT);
+    }
+
+    RepeatableOperation(
+            Dispatcher dispatcher,
+            Request request,
+            long usersTimestamp,
+            Function<Response, T> toResult,
+            OnPause onPause) {
         super(dispatcher, Validation.check(request), request.routingKey(), toResult);
         this.request = request;
         this.usersTimestamp = usersTimestamp;
+        this.onPause = onPause;
+    }
+
+    @Override
+    OnPause onPause() {
+        return onPause;
+    }
+
+    @Override
+    Operation<T> copyFor(Dispatcher next) {
+        return new RepeatableOperation<>(next, request, usersTimestamp, toResult, onPause);
+    }
+
+    /** A scan's first key may be no valid key, or one that its user may not read. */
+    @Override
+    Request probe() {
+        return request instanceof Request.Scan scan
+                ? Request.Scan.of(scan.span(), Request.LATEST, 1, scan.direction())
+                : super.probe();
     }
 
     @Override

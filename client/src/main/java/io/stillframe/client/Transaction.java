@@ -68,9 +68,16 @@ public final class Transaction {
         try {
             for (int runs = 1; ; runs++) {
                 Transaction transaction = new Transaction(client, blocking);
+                long interruptions = client.attachments.interruptions();
                 T result;
                 try {
                     result = code.apply(transaction);
+                } catch (StillframeException failure) {
+                    if (client.attachments.isFromInterruption(failure, interruptions)
+                            && client.loop.nanoTime() - endNanos < 0) {
+                        continue;
+                    }
+                    throw failure;
                 } finally {
                     transaction.ended = true;
                 }

@@ -183,6 +183,16 @@ final class WriteOperation<T> extends Operation<T> {
     }
 
     @Override
+    OnPause onPause() {
+        return OnPause.FOLLOW;
+    }
+
+    @Override
+    Operation<T> copyFor(Dispatcher next) {
+        return new WriteOperation<>(next, write, ordered, toResult);
+    }
+
+    @Override
     boolean isHeldBack() {
         if (asking || isBlocked()) {
             return true;

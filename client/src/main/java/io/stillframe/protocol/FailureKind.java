@@ -24,6 +24,12 @@ public enum FailureKind {
             "lifetimes, deadlines and keys that may have expired are refused until the length of the cluster's outage is"
                     + " confirmed, for up to ten minutes; see `stillframe status`"),
 
+    /** For a moment, during a switchover. It speaks of this attempt alone. */
+    CLUSTER_PAUSED(ErrorCode.UNAVAILABLE, "the cluster is paused for a switchover; see `stillframe status`"),
+
+    /** A write's recorded outcome: no attempt of it was applied, or ever will be. More words may follow these. */
+    CLUSTER_CLOSED(ErrorCode.UNAVAILABLE, "this cluster is closed"),
+
     /** What a removed node is told, and no other. */
     CALLER_REMOVED(ErrorCode.UNAVAILABLE, "the calling node has been removed from the cluster");
 
@@ -40,10 +46,19 @@ public enum FailureKind {
     }
 
     public boolean matches(Response response) {
-        return response instanceof Response.Failure failure && message.equals(failure.message());
+        return response instanceof Response.Failure failure && isSaidBy(failure.message());
     }
 
     public boolean matches(@Nullable Throwable thrown) {
-        return thrown instanceof StillframeException failure && message.equals(failure.getMessage());
+        return thrown instanceof StillframeException failure && isSaidBy(failure.getMessage());
+    }
+
+    /** Whether the whole cluster refuses clients. */
+    public static boolean isPausedOrClosed(Response response) {
+        return CLUSTER_PAUSED.matches(response) || CLUSTER_CLOSED.matches(response);
+    }
+
+    private boolean isSaidBy(String words) {
+        return this == CLUSTER_CLOSED ? words.startsWith(message) : words.equals(message);
     }
 }

@@ -2,6 +2,7 @@ package io.stillframe.access;
 
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.FindLeaders;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -104,6 +105,9 @@ record Blinds(KeySet readable) {
 
     /** Only the errors that speak of the request itself keep their words. The others may speak of ranges. */
     private static String screen(ErrorCode code, String message) {
+        if (FailureKind.isPausedOrClosed(new Response.Failure(code, message))) {
+            return message;
+        }
         return switch (code) {
             case ERR, CROSSGROUP, TOOLARGE, TOOOLD, NOPERM, FUTURE, RESTORING, EXPIRED, NOT_UPGRADED -> message;
             case UNKNOWN -> "there was no answer; a write happened once or not at all";

@@ -226,6 +226,7 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(FindOrigin.class, Role.READ);
         cluster.forwardToLeader(RecoveryCalls.ListSavedUnsettled.class, Role.ADMIN);
         cluster.forwardToLeader(RecoveryCalls.DeclareSuccessor.class, Role.ADMIN);
+        cluster.forwardToLeader(RecoveryCalls.Reopen.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.StartFingerprint.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.FingerprintSpan.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.RestoreSpan.class, Role.ADMIN);

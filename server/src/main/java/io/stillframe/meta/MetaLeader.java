@@ -1,9 +1,11 @@
 package io.stillframe.meta;
 
+import io.stillframe.access.User;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branches;
 import io.stillframe.meta.placement.SizeMap;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
@@ -59,6 +61,12 @@ public interface MetaLeader {
 
     /** See {@link Branches#with}. It completes once that is durable, and every live node has been told. */
     CompletableFuture<?> noteBranches(List<Branch> branches);
+
+    /** Tells the nodes why clients are shut out, or with null that they are not. It completes as {@link #noteBranches} does. */
+    CompletableFuture<?> noteFence(FindSuccessor.@Nullable Reply notice);
+
+    /** Each takes the place of the user with its name. It completes once no node serves by the former rights. */
+    CompletableFuture<?> inheritUsers(SortedMap<String, User> users);
 
     /** When cluster time may not have been the time of day, in order, back to the {@link #gcThreshold}. */
     List<UnsettledPeriod> unsettledPeriods();

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.access.User;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branches;
+import io.stillframe.protocol.FindSuccessor;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of every {@link Setting} at one moment. Values are parsed on each use, so hot paths keep their own copy.
@@ -19,13 +21,15 @@ import java.util.TreeMap;
  *     that an operator's value never passes for a restore's
  * @param users the named users, revoked ones included. They reach the nodes as settings do, but no backup holds them
  * @param branches the {@link Branches} of history, which reach the nodes in the same way
+ * @param fence why clients are shut out, while they are
  */
 public record Settings(
         long version,
         SortedMap<String, String> changed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> borrowed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, User> users,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Branch> branches) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Branch> branches,
+        @JsonInclude(JsonInclude.Include.NON_NULL) FindSuccessor.@Nullable Reply fence) {
     public static final Settings DEFAULTS = new Settings(0, Collections.emptySortedMap());
 
     public Settings {
@@ -35,7 +39,7 @@ public record Settings(
     }
 
     public Settings(long version, SortedMap<String, String> changed) {
-        this(version, changed, List.of(), Collections.emptySortedMap(), List.of());
+        this(version, changed, List.of(), Collections.emptySortedMap(), List.of(), null);
     }
 
     public <T> T get(Setting<T> setting) {
@@ -57,11 +61,19 @@ public record Settings(
     public Settings withUser(String name, User user) {
         SortedMap<String, User> next = new TreeMap<>(users);
         next.put(name, user);
-        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), branches);
+        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), branches, fence);
     }
 
     public Settings with(Branches next) {
-        return next.all().equals(branches) ? this : new Settings(version + 1, changed, borrowed, users, next.all());
+        return next.all().equals(branches)
+                ? this
+                : new Settings(version + 1, changed, borrowed, users, next.all(), fence);
+    }
+
+    public Settings withFence(FindSuccessor.@Nullable Reply notice) {
+        return Objects.equals(notice, fence)
+                ? this
+                : new Settings(version + 1, changed, borrowed, users, branches, notice);
     }
 
     /**
@@ -79,6 +91,7 @@ public record Settings(
     }
 
     private Settings next(SortedMap<String, String> values, List<String> nextBorrowed) {
-        return new Settings(version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users, branches);
+        return new Settings(
+                version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users, branches, fence);
     }
 }

@@ -137,6 +137,7 @@ final class Services implements AgentConfig.Host {
                 .findRoutesWith(ranges::route)
                 .afterEachAnswer(frontDoor)
                 .onRequest(frontDoor::serve);
+        server.explainClosingWith(() -> agent.settings().fence());
         agent.reportWarnings(files::warnings);
         agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
         dateLastDoubt(loop);

@@ -16,6 +16,17 @@ public final class RecoveryCalls {
             String uri, @Nullable String keyFile, @Nullable String cluster, long asOf)
             implements Call<Admin.Unsettled> {}
 
+    /** Lets a cluster that has closed for a successor serve again. */
+    public record Reopen() implements Directive<Reopened> {
+        @Override
+        public String subject() {
+            return "succession";
+        }
+    }
+
+    /** The successor that it was closed for is null if it was open already. */
+    public record Reopened(String clusterId, @Nullable String closedFor) {}
+
     /** Says that this cluster takes the place of the one that it was restored from, and is no drill. With {@code takeOver}, also if another has been declared. */
     public record DeclareSuccessor(
             boolean undo,

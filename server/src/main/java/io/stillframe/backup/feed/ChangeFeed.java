@@ -9,6 +9,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.ReadChanges;
@@ -85,6 +86,13 @@ public final class ChangeFeed {
         Validation.checkSpan(span);
         if (call.limit() < 1 || call.from() < 0) {
             throw new StillframeException(ErrorCode.ERR, "a feed's limit and its timestamp must be positive");
+        }
+        FindSuccessor.Reply fence = cluster.settings().fence();
+        if (fence != null && fence.closedBecause() != null) {
+            throw new StillframeException(
+                    ErrorCode.TOOOLD,
+                    "the feed has ended, since this cluster is closed: " + fence.closedBecause()
+                            + ". Scan the keys there, and start a feed from the scan's time");
         }
         if (call.cursor() == null) {
             cluster.tags().requireOwn(call.from());

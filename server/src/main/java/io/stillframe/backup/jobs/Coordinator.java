@@ -81,6 +81,7 @@ public final class Coordinator {
         Coordinator coordinator = new Coordinator(term, schedules, merger);
         new JobDesk(term, coordinator, coordinator.store, coordinator.protections, coordinator.gate).open();
         new SuccessorDesk(term, coordinator.store, coordinator.ledger).open();
+        coordinator.ledger.clusterFence().start(coordinator.store, coordinator.ledger);
         term.leader().addWarnings(coordinator.gate::warnings);
         SavedUnsettled.serve(term);
         new Janitor(term, coordinator.store).start();

@@ -158,6 +158,8 @@ final class FencedLoad {
                 .thenCompose(_ -> ledger.forks().forkFor(job, inheritance.expected(job)))
                 .thenCompose(_ -> hidesPast ? fences.lift(fences.succession()) : CompletableFuture.allOf())
                 .thenCompose(_ -> fences.lift(fences.current()))
-                .thenCompose(_ -> gated ? fences.lift(fences.gate()) : CompletableFuture.allOf());
+                .thenCompose(_ -> gated ? fences.lift(fences.gate()) : CompletableFuture.allOf())
+                .thenCompose(_ ->
+                        job.order().restoresAllKeys() ? ledger.clusterFence().open() : CompletableFuture.allOf());
     }
 }

@@ -91,6 +91,7 @@ public final class Ledger {
     private final Term term;
     private final JobStore store;
     private final Forks forks;
+    private final ClusterFence clusterFence;
     private final MetaTable<Source> source;
     private final MetaTable<Opened> opened;
     private final MetaTable<Former> former;
@@ -102,6 +103,7 @@ public final class Ledger {
         this.term = term;
         this.store = store;
         forks = new Forks(term);
+        clusterFence = new ClusterFence(term);
         source = term.leader().table("origin.1", Source.class);
         former = term.leader().table("former-clusters.1", Former.class);
         opened = term.leader().table(OPENED, Opened.class);
@@ -112,6 +114,10 @@ public final class Ledger {
                 .rows()
                 .values()
                 .forEach(row -> noteRestores(row.supply().restores()));
+    }
+
+    public ClusterFence clusterFence() {
+        return clusterFence;
     }
 
     public Forks forks() {

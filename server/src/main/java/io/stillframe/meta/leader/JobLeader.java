@@ -1,5 +1,6 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.access.User;
 import io.stillframe.history.Branch;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
@@ -15,6 +16,7 @@ import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.SizeMap;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
@@ -162,6 +164,16 @@ final class JobLeader implements MetaLeader {
     @Override
     public CompletableFuture<?> noteBranches(List<Branch> branches) {
         return cluster.ask(() -> control.answerJob(new LeaderCalls.NoteBranches(branches)));
+    }
+
+    @Override
+    public CompletableFuture<?> noteFence(FindSuccessor.@Nullable Reply notice) {
+        return cluster.ask(() -> control.answerJob(new LeaderCalls.NoteFence(notice)));
+    }
+
+    @Override
+    public CompletableFuture<?> inheritUsers(SortedMap<String, User> users) {
+        return cluster.ask(() -> control.answerJob(new UserCommands.InheritUsers(users)));
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.stillframe.meta.placement.Holdings;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Locate;
 import io.stillframe.protocol.Route;
@@ -28,10 +29,12 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that the metadata leader answers, from nodes and from operators. */
 public final class LeaderCalls {
@@ -41,6 +44,8 @@ public final class LeaderCalls {
     record InheritSettings(SortedMap<String, String> values, boolean forGood) implements Call<Call.Ok> {}
 
     record NoteBranches(List<Branch> branches) implements Call<Call.Ok> {}
+
+    record NoteFence(FindSuccessor.@Nullable Reply notice) implements Call<Call.Ok> {}
 
     private final Cluster cluster;
     private final Leader leader;
@@ -77,6 +82,11 @@ public final class LeaderCalls {
         cluster.forwardToLeader(Admin.ListSettings.class, Role.ADMIN);
         cluster.forwardToLeader(Admin.SetSetting.class, Role.ADMIN);
         UserCommands.forward(cluster);
+        cluster.handle(
+                FindSuccessor.class,
+                Role.READ,
+                _ -> CompletableFuture.completedFuture(
+                        Objects.requireNonNullElse(cluster.settings().fence(), FindSuccessor.Reply.OPEN)));
         // The boundary is checked apart from the merge, which may be sent twice and must then succeed.
         cluster.handle(
                 Admin.MergeRanges.class,
@@ -142,6 +152,7 @@ public final class LeaderCalls {
         leader.handle(Admin.SetSetting.class, this::set);
         leader.handle(InheritSettings.class, this::inherit);
         leader.handle(NoteBranches.class, this::note);
+        leader.handle(NoteFence.class, call -> changeAndTell(leader.settings().withFence(call.notice())));
         leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
         leader.handle(
                 Admin.SpreadRanges.class,
@@ -243,12 +254,14 @@ public final class LeaderCalls {
                 .toList());
     }
 
-    /** It tells the nodes even if nothing changes, since an earlier leader may not have got that far. */
     private CompletableFuture<Call.Ok> note(NoteBranches call) {
         Branches known = new Branches(cluster.clusterId(), leader.settings().branches());
-        return leader.change(leader.settings().with(known.with(call.branches())))
-                .thenCompose(_ -> nudgeAll())
-                .thenApply(_ -> new Call.Ok());
+        return changeAndTell(leader.settings().with(known.with(call.branches())));
+    }
+
+    /** It tells the nodes even if nothing changes, since an earlier leader may not have got that far. */
+    private CompletableFuture<Call.Ok> changeAndTell(Settings next) {
+        return leader.change(next).thenCompose(_ -> nudgeAll()).thenApply(_ -> new Call.Ok());
     }
 
     /** With no change to make, an earlier attempt's may still be on its way to the log. */

@@ -70,7 +70,8 @@ public final class Refounding {
     private static Settings doubted(Settings found) {
         SortedMap<String, User> users = new TreeMap<>(found.users());
         users.replaceAll((_, user) -> user.suspend());
-        return new Settings(found.version() + ID_MARGIN, found.changed(), found.borrowed(), users, found.branches());
+        return new Settings(
+                found.version() + ID_MARGIN, found.changed(), found.borrowed(), users, found.branches(), found.fence());
     }
 
     private static <T> T read(Map<String, byte[]> rows, String name, Class<T> type, T otherwise) {

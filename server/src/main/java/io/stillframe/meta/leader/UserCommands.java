@@ -15,6 +15,7 @@ import io.stillframe.meta.UserCalls.Users;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.net.Bearer.NamedUser;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.StillframeException;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -40,6 +42,9 @@ final class UserCommands {
             UserCalls.RIGHTS_LEASE.plusMillis(100).toNanos();
 
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+
+    /** Goes only from one of the leader's loops to the other. */
+    record InheritUsers(SortedMap<String, User> users) implements Call<UserChanged> {}
 
     private final Loop loop;
     private final Leader leader;
@@ -68,6 +73,7 @@ final class UserCommands {
     void register() {
         leader.handle(SetUser.class, this::set);
         leader.handle(RevokeUser.class, this::revoke);
+        leader.handle(InheritUsers.class, this::inherit);
         leader.handle(Internal.CompareSettings.class, call -> {
             anyRenewedNanos = loop.nanoTime();
             Settings current = leader.settings();
@@ -101,6 +107,18 @@ final class UserCommands {
             throw refusal("there is no user " + name + "; see `stillframe user list`");
         }
         return change(leader.settings().withUser(name, User.REVOKED));
+    }
+
+    /** A revocation here stands, since that user's certificates may be in the wrong hands. */
+    private CompletableFuture<UserChanged> inherit(InheritUsers call) {
+        Settings next = leader.settings();
+        for (Map.Entry<String, User> user : call.users().entrySet()) {
+            User own = next.users().get(user.getKey());
+            if (!user.getValue().equals(own) && !User.REVOKED.equals(own)) {
+                next = next.withUser(user.getKey(), user.getValue());
+            }
+        }
+        return next.equals(leader.settings()) ? completedFuture(new UserChanged(List.of())) : change(next);
     }
 
     private CompletableFuture<UserChanged> change(Settings next) {

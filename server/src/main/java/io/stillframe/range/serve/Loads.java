@@ -81,7 +81,8 @@ final class Loads {
         }
 
         private void logMissing(Replica replica, ReplicaView view, List<Version> rows, Consumer<WriteOutcome> then) {
-            stored.findMissing(replica, view, rows, found -> {
+            long fencedAt = view.shape().fences().raisedAt(load.job(), view.served());
+            stored.findMissing(replica, view, rows, fencedAt, found -> {
                 if (!(found instanceof Response.Rows missing)) {
                     then.accept(new WriteOutcome.Answer(found));
                 } else if (missing.versions().isEmpty()) {

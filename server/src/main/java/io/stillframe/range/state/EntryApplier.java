@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryApplier {
     private static final WriteOutcome FENCED = new WriteOutcome.Answer(Fences.REFUSAL);
+
+    /** Its client makes the write in another cluster. The receipt keeps a late attempt from landing here too, after the way back. */
+    private static final Outcome TURNED_AWAY = new Outcome.Failed(
+            ErrorCode.UNAVAILABLE, FailureKind.CLUSTER_CLOSED.failure().message());
 
     /** It leaves no receipt, and the coordinator tries again. */
     private static final WriteOutcome VOTE_OUTDATED = new WriteOutcome.Answer(
@@ -252,8 +257,12 @@ final class EntryApplier {
             case LogCommand.Attempt attempt -> write(attempt, null);
             case LogCommand.HoldSpan hold -> holdSpan(hold, span.intersect(hold.span()));
             case LogCommand.Decide decide -> write(decide.attempt(), decide);
-            case LogCommand.Prepare prepare ->
-                isFenced(prepare.write()) ? FENCED : transactions.prepare(prepare, effects, replies);
+            case LogCommand.Prepare prepare -> {
+                Response refusal = refusalOf(prepare.write());
+                yield refusal != null
+                        ? new WriteOutcome.Answer(refusal)
+                        : transactions.prepare(prepare, effects, replies);
+            }
             case LogCommand.Resolve _, LogCommand.Raise _, LogCommand.Forget _ -> {
                 TransactionApplier.settle(state.openHolds(), command, put);
                 journal.addSettlement(state, entry.payload());
@@ -276,8 +285,9 @@ final class EntryApplier {
     }
 
     private WriteOutcome holdSpan(LogCommand.HoldSpan hold, Span part) {
-        if (state.shape.fences().hide(part, Request.LATEST, Request.NO_JOB)) {
-            return FENCED;
+        Response refusal = state.shape.fences().refusalOf(part, Request.LATEST, Request.NO_JOB);
+        if (refusal != null) {
+            return new WriteOutcome.Answer(refusal);
         }
         return transactions.holdSpan(hold, part, effects) ? done() : new WriteOutcome.Held();
     }
@@ -295,13 +305,17 @@ final class EntryApplier {
         if (screened != null) {
             return screened;
         }
-        if (isFenced(attempt.write())) {
-            return FENCED;
-        }
-        if (decide != null && timestamp >= decide.validBefore()) {
+        Response refusal = refusalOf(attempt.write());
+        Outcome outcome;
+        if (refusal == null ? followsOneTurnedAway(attempt, sessions) : FailureKind.CLUSTER_CLOSED.matches(refusal)) {
+            outcome = TURNED_AWAY;
+        } else if (refusal != null) {
+            return new WriteOutcome.Answer(refusal);
+        } else if (decide != null && timestamp >= decide.validBefore()) {
             return VOTE_OUTDATED;
+        } else {
+            outcome = decide == null ? transactions.write(null, attempt.write()) : transactions.decide(decide);
         }
-        Outcome outcome = decide == null ? transactions.write(null, attempt.write()) : transactions.decide(decide);
         if (outcome == null) {
             return new WriteOutcome.Held();
         }
@@ -322,22 +336,27 @@ final class EntryApplier {
         return known == null ? WriteEvaluator.tryOut(write, timestamp, latest) : known.trial;
     }
 
-    private boolean isFenced(Write write) {
+    /** That one will be made again, and this one must come after it. */
+    private boolean followsOneTurnedAway(LogCommand.Attempt attempt, Sessions sessions) {
+        return !state.shape.fences().isEmpty() && sessions.followsOutcome(attempt, TURNED_AWAY, timestamp);
+    }
+
+    private @Nullable Response refusalOf(Write write) {
         Fences fences = state.shape.fences();
         if (fences.isEmpty()) {
-            return false;
+            return null;
         }
         for (Step step : write.steps()) {
             if (fences.hide(step.key(), Request.LATEST)) {
-                return true;
+                return fences.refusalOf(step.key(), Request.LATEST);
             }
         }
         for (Condition condition : write.conditions()) {
             if (fences.hide(condition.key(), Request.LATEST)) {
-                return true;
+                return fences.refusalOf(condition.key(), Request.LATEST);
             }
         }
-        return false;
+        return null;
     }
 
     /** Loads the rows that lie in this range. The reply's span tells the sender which those were. */

@@ -1,5 +1,7 @@
 package io.stillframe.range.state;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * The numbers that a restore's fences carry. A range takes loads only with the token of the fence that stands, so a
  * job shuts out its own late requests by raising its fence again with a later token. In order, a job's tokens are its
@@ -20,7 +22,28 @@ public final class FenceToken {
 
     private static final long JOB_MASK = 0xffff_ffffL;
 
+    /** The tokens from here to {@link #CLUSTER_END} are of the whole cluster's fence, which shuts out only clients. They count as one job's. */
+    private static final long CLUSTER_START = 1L << 62;
+
+    private static final long CLUSTER_END = CLUSTER_START + (1L << 61);
+    private static final long CLUSTER_JOB = JOB_MASK - 3;
+
     private FenceToken() {}
+
+    /** The next token of the cluster's fence. It rises with the time too, since a repair may have lost the last one. */
+    public static long ofCluster(long last, long nowNanos, boolean closes) {
+        long even = Math.max(last / 2 * 2 + 2, CLUSTER_START + 2 * TimeUnit.NANOSECONDS.toMillis(nowNanos));
+        return closes ? even + 1 : even;
+    }
+
+    static boolean isOfCluster(long token) {
+        return CLUSTER_START <= token && token < CLUSTER_END;
+    }
+
+    /** Whether that token of the cluster's turns requests away for good, and not for a moment. */
+    static boolean closes(long token) {
+        return token % 2 == 1;
+    }
 
     /** Round 0 is the load of the backups that the job began with. */
     public static long ofRound(long job, int round) {
@@ -50,6 +73,6 @@ public final class FenceToken {
     }
 
     public static long jobOf(long token) {
-        return Math.abs(token) & JOB_MASK;
+        return isOfCluster(token) ? CLUSTER_JOB : Math.abs(token) & JOB_MASK;
     }
 }

@@ -3,6 +3,7 @@ package io.stillframe.range.state;
 import io.stillframe.history.Break;
 import io.stillframe.history.Break.Cause;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The restores that hold, or once held, parts of a range. A lifted fence is kept, both to refuse reads from the middle
  * of its restore and to refuse that job's late requests. A job takes its own fence over with a later
  * {@link FenceToken}. See {@code journal/backups-beside-restores.md}.
+ *
+ * <p>The cluster's own fence stands beside those. No key changes because of it, so it breaks no history, and once lifted leaves only its token.
  */
 public final class Fences {
     public static final Fences NONE = new Fences(List.of());
@@ -34,6 +37,10 @@ public final class Fences {
     record Fence(long job, Span span, long since, long until) {
         boolean stands() {
             return until == STANDING;
+        }
+
+        boolean isOfCluster() {
+            return FenceToken.isOfCluster(job);
         }
 
         /** A repair notes the restores that it finds in backups with the gate's token. */
@@ -58,7 +65,7 @@ public final class Fences {
         }
 
         boolean hides(long asOf, long reader) {
-            boolean applies = (job == FenceToken.GATE || job == FenceToken.SUCCESSION)
+            boolean applies = (job == FenceToken.GATE || job == FenceToken.SUCCESSION || isOfCluster())
                     ? reader == Request.NO_JOB
                     : !FenceToken.isSameJob(job, reader);
             return applies
@@ -110,7 +117,12 @@ public final class Fences {
                 if (!fence.stands()) {
                     return Response.Failure.NO_STATE_THEN;
                 }
-                refusal = REFUSAL;
+                if (fence.isOfCluster()) {
+                    refusal = (FenceToken.closes(fence.job()) ? FailureKind.CLUSTER_CLOSED : FailureKind.CLUSTER_PAUSED)
+                            .failure();
+                } else if (refusal == null || !FailureKind.isPausedOrClosed(refusal)) {
+                    refusal = REFUSAL;
+                }
             } else if (refusal == null && reader == Request.NO_JOB && fence.hasLost(asOf)) {
                 refusal = LOST;
             }
@@ -170,6 +182,7 @@ public final class Fences {
 
     public List<Break> periods() {
         return fences.stream()
+                .filter(fence -> !fence.isOfCluster())
                 .map(fence -> new Break(fence.span(), fence.since(), fence.until(), fence.cause()))
                 .toList();
     }
@@ -198,10 +211,16 @@ public final class Fences {
     /** Null if another job's fence is in the way, or this job's was lifted or taken over. */
     @Nullable
     Fences raise(long job, Span span, long timestamp) {
+        if (FenceToken.isOfCluster(job)) {
+            return withClusterFence(new Fence(job, span, timestamp, STANDING));
+        }
         List<Fence> result = new ArrayList<>();
         for (Fence fence : fences) {
             boolean sameJob = FenceToken.isSameJob(fence.job(), job);
-            if (!fence.span().overlaps(span) || fence.job() == FenceToken.GATE || (!sameJob && !fence.stands())) {
+            if (!fence.span().overlaps(span)
+                    || fence.job() == FenceToken.GATE
+                    || fence.isOfCluster()
+                    || (!sameJob && !fence.stands())) {
                 result.add(fence);
             } else if (sameJob && fence.stands() && !FenceToken.supersedes(fence.job(), job)) {
                 result.add(new Fence(job, fence.span(), Math.min(fence.since(), timestamp), STANDING));
@@ -215,6 +234,9 @@ public final class Fences {
     /** Null if the job's fence was taken over. */
     @Nullable
     Fences lift(long job, Span span, long visibleAt) {
+        if (FenceToken.isOfCluster(job)) {
+            return withClusterFence(new Fence(job, span, 0, 0));
+        }
         List<Fence> result = new ArrayList<>();
         for (Fence fence : fences) {
             boolean concerned = fence.stands() && fence.span().overlaps(span);
@@ -225,6 +247,31 @@ public final class Fences {
                     concerned && fence.job() == job ? new Fence(job, fence.span(), fence.since(), visibleAt) : fence);
         }
         return covering(result, new Fence(job, span, 0, job == FenceToken.SUCCESSION ? visibleAt : 0));
+    }
+
+    /** Null if the cluster's fence has had a later token there. */
+    private @Nullable Fences withClusterFence(Fence wanted) {
+        List<Fence> result = new ArrayList<>();
+        Span span = wanted.span();
+        long since = wanted.since();
+        for (Fence fence : fences) {
+            if (!fence.isOfCluster() || !fence.span().overlaps(span)) {
+                result.add(fence);
+                continue;
+            }
+            if (fence.job() > wanted.job()) {
+                return null;
+            }
+            since = fence.stands() ? Math.min(since, fence.since()) : since;
+            if (fence.span().start().isBefore(span.start())) {
+                result.add(new Fence(fence.job(), fence.span().withEnd(span.start()), fence.since(), fence.until()));
+            }
+            if (span.endsBefore(fence.span())) {
+                result.add(new Fence(fence.job(), fence.span().withStart(span.end()), fence.since(), fence.until()));
+            }
+        }
+        result.add(new Fence(wanted.job(), span, since, wanted.until()));
+        return new Fences(result);
     }
 
     private static Fences covering(List<Fence> fences, Fence wanted) {

@@ -53,7 +53,10 @@ public final class Heirs {
             Fate fate = fateOf(fence, restores);
             long token = fate == Fate.UNDONE ? FenceToken.ofUndoing(FenceToken.jobOf(fence.job())) : fence.job();
             all.add(
-                    !fence.stands() || fate == Fate.UNDOING || (past.gated() && fence.job() == FenceToken.GATE)
+                    !fence.stands()
+                                    || fence.isOfCluster()
+                                    || fate == Fate.UNDOING
+                                    || (past.gated() && fence.job() == FenceToken.GATE)
                             ? fence
                             : new Fences.Fence(token, fence.span(), fence.since(), now));
         }
@@ -99,8 +102,10 @@ public final class Heirs {
     /** The restores that the state is in the middle of, and of which nobody knows how they ended. */
     public static List<Restore> unsettledIn(RangeState state, List<Restore> restores) {
         return state.shape.fences().all().stream()
-                .filter(fence ->
-                        fence.stands() && fence.job() != FenceToken.GATE && fateOf(fence, restores) == Fate.UNKNOWN)
+                .filter(fence -> fence.stands()
+                        && fence.job() != FenceToken.GATE
+                        && !fence.isOfCluster()
+                        && fateOf(fence, restores) == Fate.UNKNOWN)
                 .map(fence -> new Restore(FenceToken.jobOf(fence.job()), fence.span(), Fate.UNKNOWN))
                 .toList();
     }
@@ -117,8 +122,10 @@ public final class Heirs {
     /** Those of restores and the gate, without what repairs have noted among them. */
     public static Stream<RepairPort.FenceSeen> fencesIn(RangeShape shape) {
         return shape.fences().all().stream()
-                .filter(fence ->
-                        fence.job() != FenceToken.LOSS && fence.job() != FenceToken.SUCCESSION && fence.until() > 0)
+                .filter(fence -> fence.job() != FenceToken.LOSS
+                        && fence.job() != FenceToken.SUCCESSION
+                        && !fence.isOfCluster()
+                        && fence.until() > 0)
                 .filter(fence -> fence.job() != FenceToken.GATE || fence.since() == 0)
                 .map(fence -> fence.stands()
                         ? new RepairPort.FenceSeen(fence.job(), fence.span(), 0)

@@ -52,6 +52,17 @@ final class Sessions {
         return null;
     }
 
+    boolean followsOutcome(LogCommand.Attempt attempt, Outcome outcome, long timestamp) {
+        for (long earlier : attempt.follows()) {
+            Session session = live(attempt.session(), timestamp);
+            Receipt receipt = session == null || earlier < attempt.settledBelow() ? null : session.receipt(earlier);
+            if (receipt != null && receipt.outcome().equals(outcome)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Keeps the receipt of a write applied at this timestamp, and returns what there was room for. */
     Receipt add(Receipt receipt, long timestamp) {
         Receipt kept = receipt.within(LARGE_REPLY_BYTES_MAX - largeReplyBytes);

@@ -224,7 +224,14 @@ final class Try implements Proposal.Stamper {
             onUnmet(unmet.timestamp());
             return;
         }
-        if (FailureKind.OUTAGE_IN_DOUBT.matches(vote)) {
+        if (FailureKind.CLUSTER_CLOSED.matches(vote)) {
+            // Only the anchor's log can tell that no earlier attempt was applied, and see to it that no later one is.
+            own = null;
+            refusal = FailureKind.CLUSTER_CLOSED.failure();
+            logDecision(0, List.of());
+            return;
+        }
+        if (FailureKind.OUTAGE_IN_DOUBT.matches(vote) || FailureKind.CLUSTER_PAUSED.matches(vote)) {
             transaction.answer(vote);
             return;
         }

@@ -14,6 +14,8 @@ import io.stillframe.net.Network;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -73,6 +75,7 @@ public final class RpcServer implements AutoCloseable {
     private volatile Supplier<CompletableFuture<Long>> present =
             () -> Futures.failed(ErrorCode.UNAVAILABLE, "the node is starting");
     private volatile @Nullable Function<byte[], Loop> peerHandler;
+    private volatile Supplier<FindSuccessor.@Nullable Reply> fence = () -> null;
     private volatile @Nullable AutoCloseable listener;
 
     private record CallHandler(Class<?> type, Role least, Answerer answerer) {}
@@ -124,6 +127,19 @@ public final class RpcServer implements AutoCloseable {
     public RpcServer tellTimeWith(Supplier<CompletableFuture<Long>> source) {
         present = source;
         return this;
+    }
+
+    /** Says what a closed cluster tells a client. One of 0.7.1 learns the successor's addresses only from these words. */
+    public RpcServer explainClosingWith(Supplier<FindSuccessor.@Nullable Reply> source) {
+        fence = source;
+        return this;
+    }
+
+    Response explained(Response response) {
+        FindSuccessor.Reply notice = FailureKind.CLUSTER_CLOSED.matches(response) ? fence.get() : null;
+        return notice == null
+                ? response
+                : new Response.Failure(ErrorCode.UNAVAILABLE, notice.explanation(FindSuccessor.Successor::addresses));
     }
 
     /** Says how to find a key's range, so that one range's backlog does not keep out the writes of others. */

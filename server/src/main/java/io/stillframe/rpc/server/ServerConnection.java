@@ -323,7 +323,7 @@ final class ServerConnection implements Network.Receiver {
     }
 
     private void respond(long id, Response response) {
-        byte[] frame = Frames.response(id, server.self.now(), response);
+        byte[] frame = Frames.response(id, server.self.now(), server.explained(response));
         if (connection.send(frame)) {
             countFailure(response);
         } else {

@@ -1,0 +1,185 @@
+package io.stillframe.client;
+
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FailureKind;
+import io.stillframe.protocol.FindSuccessor;
+import io.stillframe.protocol.FindSuccessor.Successor;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a client's operations while its cluster is paused for a switchover, and finds out how that ends. One probe asks
+ * meanwhile, since the retries of a busy client would slow the switchover down. See journal/switchover.md.
+ */
+final class Pause {
+    private static final Duration PROBE_PERIOD = Duration.ofMillis(10);
+
+    /** The probe's range may be down while the others serve. */
+    private static final Duration PROBE_PATIENCE = Duration.ofMillis(500);
+
+    /** While a switchover is cut off, each of the two clusters may name the other. */
+    private static final Duration REBOUND_PAUSE = Duration.ofMillis(250);
+
+    /** The client, which may have an attachment to each of several clusters. */
+    interface Owner {
+        /** Operations that took a timestamp before this may find it refused afterwards. */
+        void onInterruption();
+
+        /** The cluster may move there soon. */
+        void expect(Successor successor);
+
+        /** Starts anew with the successor, or with the same cluster if that is null. Returns null if the client may not. */
+        @Nullable
+        Dispatcher moveTo(@Nullable Successor successor);
+
+        List<String> usableAddresses(Successor successor);
+    }
+
+    private final Dispatcher dispatcher;
+    private final Owner owner;
+
+    /** Null unless it is paused. */
+    private @Nullable Request probe;
+
+    private @Nullable Dispatcher next;
+    private boolean knowsSuccessor;
+    private boolean hasJustArrived;
+
+    Pause(Dispatcher dispatcher, Owner owner) {
+        this.dispatcher = dispatcher;
+        this.owner = owner;
+    }
+
+    /** Whether the operation, which is not in flight, must not be sent. It is woken later, or has been passed on. */
+    boolean keeps(Operation<?> operation) {
+        if (next != null && !operation.isUnsettled() && operation.onPause() != Operation.OnPause.FAIL) {
+            operation.passOnTo(next);
+            return true;
+        }
+        return probe != null && operation.onPause() != Operation.OnPause.FAIL;
+    }
+
+    /** The operation has been told that the cluster is paused or closed. */
+    void onRefused(Operation<?> operation) {
+        if (next != null && operation.isUnsettled()) {
+            operation.retry();
+            return;
+        }
+        operation.onRetry();
+        if (next != null) {
+            operation.passOnTo(next);
+        } else if (probe == null) {
+            knowsSuccessor = false;
+            begin(operation.probe());
+        }
+    }
+
+    private void begin(Request request) {
+        probe = request;
+        owner.onInterruption();
+        ask(request);
+    }
+
+    private void ask(Request request) {
+        CompletableFuture<Response> answer = dispatcher.submit(
+                new RepeatableOperation<>(dispatcher, request, 0, Function.identity(), Operation.OnPause.FAIL));
+        Futures.withTimeout(dispatcher.loop, answer, PROBE_PATIENCE, "a probe").whenComplete((unused, failure) -> {
+            answer.cancel(false);
+            if (FailureKind.CLUSTER_PAUSED.matches(failure)) {
+                lookAhead();
+                askLater(request);
+                return;
+            }
+            boolean closed = FailureKind.CLUSTER_CLOSED.matches(failure);
+            if (closed || dispatcher.outstanding().stream().anyMatch(Operation::isTurnedAway)) {
+                dispatcher.loop.schedule(
+                        hasJustArrived ? REBOUND_PAUSE : Duration.ZERO, () -> findSuccessor(request, closed));
+            } else {
+                resume();
+            }
+            hasJustArrived = false;
+        });
+    }
+
+    private void askLater(Request request) {
+        if (!dispatcher.isClosed()) {
+            dispatcher.loop.schedule(PROBE_PERIOD, () -> ask(request));
+        } else {
+            resume();
+        }
+    }
+
+    private void lookAhead() {
+        if (!knowsSuccessor) {
+            knowsSuccessor = true;
+            dispatcher.nodes.ask(new FindSuccessor()).whenComplete((reply, failure) -> {
+                Successor successor = failure == null ? reply.successor() : null;
+                knowsSuccessor = successor != null || hasJustArrived;
+                if (successor != null && next == null) {
+                    owner.expect(successor);
+                }
+            });
+        }
+    }
+
+    /** If the cluster has opened again, the writes that it turned away still have that as their receipts, and need a new session. */
+    private void findSuccessor(Request request, boolean probeWasTurnedAway) {
+        dispatcher.nodes.ask(new FindSuccessor()).whenComplete((reply, failure) -> {
+            if (failure != null || (reply.closedBecause() == null && probeWasTurnedAway)) {
+                dispatcher.nodes.moveOn();
+                askLater(request);
+                return;
+            }
+            boolean hasMoved = reply.closedBecause() == null
+                    ? move(null, request)
+                    : reply.successor() != null && move(reply.successor(), request);
+            if (!hasMoved) {
+                refuse(reply.explanation(owner::usableAddresses));
+            }
+        });
+    }
+
+    private boolean move(@Nullable Successor successor, Request request) {
+        Dispatcher moved = owner.moveTo(successor);
+        if (moved == null) {
+            return false;
+        }
+        next = moved;
+        moved.pause.hasJustArrived = true;
+        moved.pause.begin(request);
+        dispatcher.atOnce(() -> dispatcher.outstanding().forEach(operation -> {
+            if (operation.onPause() != Operation.OnPause.FAIL) {
+                operation.passOnTo(moved);
+            }
+        }));
+        resume();
+        return true;
+    }
+
+    private void refuse(String reason) {
+        dispatcher.outstanding().stream()
+                .filter(Operation::isTurnedAway)
+                .toList()
+                .forEach(operation -> operation.failUnlessFinished(ErrorCode.UNAVAILABLE, reason));
+        resume();
+    }
+
+    private void resume() {
+        probe = null;
+        owner.onInterruption();
+        long nowNanos = dispatcher.loop.nanoTime();
+        dispatcher.atOnce(() -> dispatcher.outstanding().forEach(operation -> {
+            operation.readyNanos = nowNanos;
+            if (!operation.isInFlight()) {
+                operation.trustedNanos = nowNanos;
+                operation.wake();
+            }
+        }));
+    }
+}
