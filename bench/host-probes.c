@@ -17,7 +17,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { SLEEP_MICROS = 5000, SYNC_PAUSE_MICROS = 20000, PAGE_BYTES = 4096 };
+enum { SLEEP_MICROS = 10000, SYNC_PAUSE_MICROS = 20000, PAGE_BYTES = 4096 };
 
 static atomic_long latest_micros;
 

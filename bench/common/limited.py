@@ -8,6 +8,7 @@ from pathlib import Path
 
 from harness.cluster import PORTS_PER_NODE, Node, loopback_addresses
 from harness.command_line import ROOT
+from harness.waits import Failed
 
 from .probes import drop_from_page_cache
 from .product import cluster_at
@@ -15,6 +16,7 @@ from .script import cores_in
 from .variant import Variant
 
 NODES = 3
+LOG_CHARACTERS = 1000
 UNDER_LIMIT = ["bash", "-c", 'source "$0"; limited "$@"', ROOT / "bench" / "limited.sh"]
 
 
@@ -56,6 +58,12 @@ class LimitedNodes:
 
     def pids(self) -> list[int]:
         return [node.process.pid for node in self.nodes if node.is_running()]
+
+    def require_running(self) -> None:
+        for node in self.nodes:
+            if not node.is_running():
+                raise Failed(f"{node.folder} has stopped with status {node.process.returncode}. Its log ends:\n"
+                             f"{node.log.read_text()[-LOG_CHARACTERS:]}")
 
     def signal_all(self, number: int) -> None:
         for pid in self.pids():

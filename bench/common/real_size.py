@@ -37,7 +37,6 @@ WINDOW_SECONDS = 5
 GAP_SECONDS = 15
 WAKE_SECONDS_MAX = 120
 LOAD_IN_FLIGHT = 8192
-LOG_CHARACTERS = 1000
 # The generator counts what is still in flight in its last window, so it is stopped just before that ends.
 STOP_EARLY_SECONDS = 0.2
 WRITES_OF_PAYMENTS = "put=11,insert=4,conditional=4,credit=2,delete=1"
@@ -84,7 +83,8 @@ class RealSize:
         self.frozen_at = time.time()
 
     def thaw(self) -> None:
-        if self.nodes.pids():
+        if self.frozen_at:
+            self.nodes.require_running()
             self.nodes.signal_all(signal.SIGCONT)
             self.await_whole()
 
@@ -278,9 +278,7 @@ class RealSize:
         for edge in range(start, end + 1, WINDOW_SECONDS):
             sleep_until(min(edge, end - early))
             self.probes.mark(edge)
-        if len(self.nodes.pids()) < NODES:
-            logs = (node.log.read_text()[-LOG_CHARACTERS:] for node in self.nodes.nodes if not node.is_running())
-            raise Failed(f"a node of {self.variant.name} has stopped. Its log ends:\n{next(logs)}")
+        self.nodes.require_running()
         return cpu(dict(usage.cores()[0].most_common()), self.options.rate)
 
     def windows(self, report: Figures, start: int, end: int) -> list[Figures]:

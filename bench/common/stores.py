@@ -35,7 +35,7 @@ def run(*command, cwd=None):
 class Store:
     """A subclass has install(), start(), back_up(), delete_backup(), and restore(), which gives the seconds it took."""
 
-    # The generator's settings with which the store is fastest.
+    # The generator's settings with which the store is fastest. bench/compare tries more in flight, too.
     client = {}
     in_flight = 0
     # Transfers in flight, between any accounts and with a fee. A store without transactions has none.

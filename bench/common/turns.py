@@ -27,7 +27,8 @@ from .script import cores_in, note
 FROZEN_SECONDS_MIN = 10
 # Half of each value compresses away.
 STORED_SHARE = 0.52
-LOG_BYTES = 1.2e9
+# A node's log and ballast.
+FIXED_BYTES = 1.5e9
 
 
 def measure_in_turns(options: argparse.Namespace, scratch: Path) -> list[Figures]:
@@ -61,7 +62,7 @@ def allowed_cores() -> set[str]:
 
 
 def require_disk(options: argparse.Namespace, home: Path, loads: int) -> None:
-    needed = loads * NODES * (options.keys * (KEY_BYTES + options.value_bytes) * STORED_SHARE + LOG_BYTES)
+    needed = loads * NODES * (options.keys * (KEY_BYTES + options.value_bytes) * STORED_SHARE + FIXED_BYTES)
     if needed > (free := shutil.disk_usage(home).free):
         raise Failed(f"{loads} clusters need at least {needed / 1e9:.0f} GB, and {home} has {free / 1e9:.0f} GB free")
 
