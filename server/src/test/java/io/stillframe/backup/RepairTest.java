@@ -419,6 +419,32 @@ class RepairTest extends RepairFixture {
                 .allMatch(span -> span.openedAt() > stoppedBy);
     }
 
+    /** With seven members of a timeline, a node stamps only in company. Neither the asked node nor the builder has a partner. */
+    @Test
+    void nodesThatShareNoRangeRepairAClusterOfSeven() {
+        cluster = new TestCluster(simulator, "a", 7, destination);
+        cluster.set("placement.balance", "off");
+        place(key(0), 5, 6, 7);
+        cluster.load(KEYS, 100);
+        List<Version> before = cluster.contents();
+        pass(2);
+        destroy(6, 7);
+        node(5).process().kill();
+        node(5).start();
+        pass(20);
+
+        for (int step = 0; step < 30 && stepThrough(4).waitingFor() != null; step++) {
+            pass(1);
+        }
+
+        assertThat(stepThrough(4).waitingFor()).isNull();
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    private RepairReport stepThrough(int id) {
+        return cluster.await(() -> cluster.client.call(node(id).address(), usual(), Duration.ofMinutes(1)));
+    }
+
     @Test
     void anOutageOnProbationHoldsTheRepairUpUntilTheClocksAreAccepted() {
         form(3);

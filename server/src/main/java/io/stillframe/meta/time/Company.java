@@ -61,9 +61,11 @@ final class Company {
         Futures.on(cluster.loop(), timelines.leases())
                 .thenCompose(own -> {
                     holdsLeases = !own.spans().isEmpty();
+                    // Otherwise each idle node of a large cluster would keep asking all the others.
+                    boolean isNeeded = holdsLeases || timelines.clock().seeksCompany();
                     Search search = new Search(own);
                     return search.ask(own.partners())
-                            .thenCompose(_ -> search.ask(holdsLeases ? roster.nodes() : List.of()));
+                            .thenCompose(_ -> search.ask(isNeeded ? roster.nodes() : List.of()));
                 })
                 .whenComplete((_, _) -> {
                     asking = false;

@@ -237,6 +237,7 @@ final class BuildingSite implements RepairPort.Site {
 
     private CompletableFuture<Founded> open(Saved saved, Past past, boolean withTail, List<Version> versions) {
         if (!shop.clock().mayStampWrites()) {
+            shop.clock().seekCompany();
             throw new StillframeException(
                     ErrorCode.UNAVAILABLE, "node " + shop.node().id() + " does not know cluster time yet");
         }

@@ -52,6 +52,8 @@ public final class LocalRepairs implements RepairPort {
 
     @Override
     public CompletableFuture<Findings> examine(List<Span> spans, List<Long> rangeIds) {
+        // Each step of a repair comes by here, and any node may have to tell the time for the next.
+        shop.clock().seekCompany();
         return shop.onLoop(() -> {
             List<Span> served = new ArrayList<>();
             List<RangeState> serving = new ArrayList<>();
