@@ -119,7 +119,7 @@ public final class ClusterScenario {
         schedules.ifPresent(Schedules::finish);
         activities.forEach(Activity::finish);
         operator.finish();
-        consumers.forEach(consumer -> consumer.finish(terminal));
+        consumers.forEach(consumer -> consumer.finish(terminal, consumers));
         misreader.requireEqualHashes(hosts);
         Bank.requireNothingUnfinished(world, hosts);
         restartEveryNode();

@@ -2,10 +2,13 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.meta.Setting;
+import io.stillframe.meta.Settings;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
@@ -13,7 +16,9 @@ import io.stillframe.sim.history.FeedRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a change feed through any of the nodes, and starts another whenever its own has become too old. */
@@ -27,6 +32,7 @@ final class FeedConsumer {
     private final int limit;
     private final List<FeedRecord> feeds = new ArrayList<>();
     private @Nullable String cursor;
+    private long givenBytes;
     private boolean hurrying;
     private boolean stopped;
 
@@ -52,16 +58,34 @@ final class FeedConsumer {
         return List.of(new FeedConsumer(world, "consumer1", Span.ALL), new FeedConsumer(world, "consumer2", some));
     }
 
-    /** On the healed cluster the feed must catch up. */
-    void finish(Terminal terminal) {
+    /**
+     * On the healed cluster the feed must catch up. A pass is in key order, so one node's {@code export.rate} can bound all
+     * consumers together. The wait is therefore longer by the time that this rate takes for the bytes that they do get.
+     */
+    void finish(Terminal terminal, List<FeedConsumer> all) {
         hurrying = true;
         long now = terminal.await("the time", AsyncClient::now);
-        simulator.await(
-                "a feed to catch up",
-                Terminal.PATIENCE,
-                () -> !feeds.isEmpty() && feeds.getLast().resolved() > now);
+        long rate = new Settings(0, new TreeMap<>(world.shape().settings())).get(Setting.EXPORT_RATE);
+        BooleanSupplier hasCaughtUp = () -> !feeds.isEmpty() && feeds.getLast().resolved() > now;
+        long startNanos = simulator.nowNanos();
+        long bytesBefore = givenBytes(all);
+        Duration allowed = Terminal.PATIENCE;
+        while (!simulator.runUntil(hasCaughtUp, allowed.minusNanos(simulator.nowNanos() - startNanos))) {
+            long bytes = givenBytes(all) - bytesBefore;
+            Duration earned = Terminal.PATIENCE.plusSeconds(bytes / rate);
+            simulator.log(() -> "FEEDS were given %d bytes, so they may take %s".formatted(bytes, earned));
+            if (earned.equals(allowed)) {
+                throw new AssertionError("No progress: waited %d s for a feed to catch up, and the feeds got %d bytes"
+                        .formatted(allowed.toSeconds(), bytes));
+            }
+            allowed = earned;
+        }
         stopped = true;
         feeds.forEach(feed -> feed.check(world.ledger()));
+    }
+
+    private static long givenBytes(List<FeedConsumer> consumers) {
+        return consumers.stream().mapToLong(consumer -> consumer.givenBytes).sum();
     }
 
     private void begin() {
@@ -102,6 +126,8 @@ final class FeedConsumer {
         if (simulator.chance(0.9)) {
             feed.add(page);
             cursor = page.cursor();
+            givenBytes +=
+                    page.versions().stream().mapToLong(Version::logicalBytes).sum();
             simulator.log(() -> "FEED of %s at %d: %d versions"
                     .formatted(span, page.resolved(), page.versions().size()));
             simulator.count(page.awaitsRestore() ? "feed pages: awaiting a restore" : "feed pages: given");
