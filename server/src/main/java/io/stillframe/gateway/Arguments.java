@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import java.nio.charset.StandardCharsets;
@@ -83,7 +84,7 @@ final class Arguments {
     Key key() {
         Key key = keyUpTo(Limits.KEY_BYTES_MAX);
         if (key.isEmpty()) {
-            throw new Refusal("ERR a key must have at least one byte");
+            throw new Refusal(ErrorCode.ERR, "a key must have at least one byte");
         }
         return key;
     }
@@ -115,7 +116,7 @@ final class Arguments {
     }
 
     long integerAtLeast(long least, String problem) {
-        Refusal otherwise = new Refusal("ERR " + problem);
+        Refusal otherwise = new Refusal(ErrorCode.ERR, problem);
         long value = integer(otherwise);
         if (value < least) {
             throw otherwise;
@@ -126,7 +127,7 @@ final class Arguments {
     private Key keyUpTo(int bytesMax) {
         byte[] bytes = bytes();
         if (bytes.length > bytesMax) {
-            throw new Refusal("TOOLARGE a key of " + bytes.length + " bytes is over the limit of 8 KiB");
+            throw new Refusal(ErrorCode.TOOLARGE, "a key of " + bytes.length + " bytes is over the limit of 8 KiB");
         }
         return Key.of(bytes);
     }

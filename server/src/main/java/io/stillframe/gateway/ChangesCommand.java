@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.protocol.ChangePage;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
@@ -41,7 +42,7 @@ final class ChangesCommand {
             }
         }
         if (starts != 1) {
-            throw new Refusal("ERR SF.CHANGES needs either FROM or CURSOR, once");
+            throw new Refusal(ErrorCode.ERR, "SF.CHANGES needs either FROM or CURSOR, once");
         }
         var poll = polls.prepare(
                 new ReadChanges(span, from, cursor, Math.clamp(limit, 1, Integer.MAX_VALUE), false), wait);

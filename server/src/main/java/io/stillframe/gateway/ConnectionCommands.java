@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -38,8 +39,10 @@ final class ConnectionCommands {
     /** There are no passwords: a role comes from the client's certificate. So this answers as Redis does without one. */
     static Reply auth(Arguments arguments) {
         if (arguments.remaining() == 1) {
-            throw new Refusal("ERR AUTH <password> called without any password configured for the default user. "
-                    + "Are you sure your configuration is correct?");
+            throw new Refusal(
+                    ErrorCode.ERR,
+                    "AUTH <password> called without any password configured for the default user. "
+                            + "Are you sure your configuration is correct?");
         }
         if (arguments.remaining() > 2) {
             throw Refusal.syntax();
@@ -58,7 +61,7 @@ final class ConnectionCommands {
             } else if (option.equals("SETNAME") && arguments.hasMore()) {
                 wantedName = label(arguments, "Client names");
             } else {
-                throw new Refusal("ERR Syntax error in HELLO option '" + arguments.previous() + "'");
+                throw new Refusal(ErrorCode.ERR, "Syntax error in HELLO option '" + arguments.previous() + "'");
             }
         }
         encoder = wanted;
@@ -103,7 +106,7 @@ final class ConnectionCommands {
         switch (arguments.keyword()) {
             case "LIB-NAME" -> libraryName = label(arguments, arguments.previous());
             case "LIB-VER" -> libraryVersion = label(arguments, arguments.previous());
-            default -> throw new Refusal("ERR Unrecognized option '" + arguments.previous() + "'");
+            default -> throw new Refusal(ErrorCode.ERR, "Unrecognized option '" + arguments.previous() + "'");
         }
         return Reply.OK;
     }
@@ -114,9 +117,10 @@ final class ConnectionCommands {
     }
 
     private static ReplyEncoder protocol(Arguments arguments) {
-        long version = arguments.integer(new Refusal("ERR Protocol version is not an integer or out of range"));
+        long version =
+                arguments.integer(new Refusal(ErrorCode.ERR, "Protocol version is not an integer or out of range"));
         if (version != 2 && version != 3) {
-            throw new Refusal("NOPROTO unsupported protocol version");
+            throw new Refusal(Reply.Failure.ofRedis("NOPROTO", "unsupported protocol version"));
         }
         return version == 2 ? ReplyEncoder.RESP2 : ReplyEncoder.RESP3;
     }
@@ -125,18 +129,19 @@ final class ConnectionCommands {
         String user = arguments.text();
         arguments.bytes();
         if (!user.equals("default")) {
-            throw new Refusal("WRONGPASS invalid username-password pair or user is disabled.");
+            throw new Refusal(
+                    Reply.Failure.ofRedis("WRONGPASS", "invalid username-password pair or user is disabled."));
         }
     }
 
     private static String label(Arguments arguments, String what) {
         byte[] bytes = arguments.bytes();
         if (bytes.length > LABEL_BYTES_MAX) {
-            throw new Refusal("TOOLARGE " + what + " may have at most " + LABEL_BYTES_MAX + " bytes");
+            throw new Refusal(ErrorCode.TOOLARGE, what + " may have at most " + LABEL_BYTES_MAX + " bytes");
         }
         for (byte next : bytes) {
             if (next < '!' || next > '~') {
-                throw new Refusal("ERR " + what + " cannot contain spaces, newlines or special characters.");
+                throw new Refusal(ErrorCode.ERR, what + " cannot contain spaces, newlines or special characters.");
             }
         }
         return new String(bytes, StandardCharsets.US_ASCII);

@@ -4,6 +4,7 @@ import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.Account;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +147,7 @@ final class ConnectionMemory {
     }
 
     private Refusal tooLarge() {
-        return new Refusal("TOOLARGE " + node.tooLarge());
+        return new Refusal(ErrorCode.TOOLARGE, node.tooLarge());
     }
 
     private static boolean isLarge(long wordBytes) {

@@ -6,6 +6,7 @@ import io.stillframe.gateway.cuts.Topic;
 import io.stillframe.gateway.cuts.Topic.Kind;
 import io.stillframe.gateway.cuts.Trails;
 import io.stillframe.net.Bearer;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -34,11 +35,13 @@ final class CutGuard {
     private static final long REFUSAL_NANOS = Duration.ofSeconds(5).toNanos();
     private static final int WRITES_MAX = 1024;
 
-    static final Reply CUT_EXEC = new Reply.Failure("UNKNOWN a connection of this client library broke inside a"
-            + " transaction, and this EXEC may be its rest, so it was not run. If the library had sent it before, that"
-            + " copy may have run. Read the keys, and start again from WATCH or MULTI");
+    static final Reply CUT_EXEC = new Reply.Failure(
+            ErrorCode.UNKNOWN,
+            "a connection of this client library broke inside a"
+                    + " transaction, and this EXEC may be its rest, so it was not run. If the library had sent it before, that"
+                    + " copy may have run. Read the keys, and start again from WATCH or MULTI");
 
-    private static final String CUT_WRITE = "UNAVAILABLE a connection of this client library may have"
+    private static final String CUT_WRITE = "a connection of this client library may have"
             + " broken inside MULTI, and this write may belong to that. Start the transaction again, or else retry in 5 s";
 
     private final Cuts cuts;
@@ -125,7 +128,7 @@ final class CutGuard {
                 refusedNanos = nowNanos;
             }
             if (refusedNanos != null && nowNanos - refusedNanos < REFUSAL_NANOS) {
-                throw new Refusal(CUT_WRITE);
+                throw new Refusal(ErrorCode.UNAVAILABLE, CUT_WRITE);
             }
             endDoubtOfMulti();
         }
@@ -162,7 +165,7 @@ final class CutGuard {
                 // Once its EXEC has come, the replies to both must agree.
                 if (failure != null && trail.serial() == serial) {
                     transaction.giveUp();
-                    reply.complete(new Reply.Failure("UNAVAILABLE " + Futures.messageOf(failure)));
+                    reply.complete(new Reply.Failure(ErrorCode.UNAVAILABLE, Futures.messageOf(failure)));
                 }
                 reply.complete(Reply.OK);
             });

@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Step;
@@ -106,18 +107,18 @@ final class ExpiryCommands {
         while (arguments.hasMore()) {
             given.add(arguments.keyword());
             if (!GUARDS.containsAll(given)) {
-                throw new Refusal("ERR Unsupported option " + arguments.previous());
+                throw new Refusal(ErrorCode.ERR, "Unsupported option " + arguments.previous());
             }
         }
         if (given.contains("NX")) {
             if (given.size() > 1) {
-                throw new Refusal("ERR NX and XX, GT or LT options at the same time are not compatible");
+                throw new Refusal(ErrorCode.ERR, "NX and XX, GT or LT options at the same time are not compatible");
             }
             return Only.IF_UNLIMITED;
         }
         if (given.contains("GT")) {
             if (given.contains("LT")) {
-                throw new Refusal("ERR GT and LT options at the same time are not compatible");
+                throw new Refusal(ErrorCode.ERR, "GT and LT options at the same time are not compatible");
             }
             return Only.IF_LATER;
         }

@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Lifetime;
 import java.util.List;
 
@@ -53,6 +54,6 @@ enum ExpiryOption {
     }
 
     private static Refusal invalid(Command command) {
-        return new Refusal("ERR invalid expire time in '" + command.label() + "' command");
+        return new Refusal(ErrorCode.ERR, "invalid expire time in '" + command.label() + "' command");
     }
 }

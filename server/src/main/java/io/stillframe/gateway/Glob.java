@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
@@ -35,7 +36,8 @@ final class Glob {
         prefixLength = length;
         if (pattern.length - prefixLength > BYTES_AFTER_PREFIX_MAX) {
             throw new Refusal(
-                    "TOOLARGE a pattern may have at most " + BYTES_AFTER_PREFIX_MAX + " bytes from its first wildcard");
+                    ErrorCode.TOOLARGE,
+                    "a pattern may have at most " + BYTES_AFTER_PREFIX_MAX + " bytes from its first wildcard");
         }
         starred = new long[(pattern.length - prefixLength) / Long.SIZE + 1];
         advancing = new long[1 << Byte.SIZE][starred.length];

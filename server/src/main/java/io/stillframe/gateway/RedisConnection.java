@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.rpc.server.RequestWatcher;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,8 +24,8 @@ import org.slf4j.LoggerFactory;
 final class RedisConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(RedisConnection.class);
 
-    private static final Reply DROPPED =
-            new Reply.Failure("UNKNOWN the write was applied, but this node's buffers had no room for its reply");
+    private static final Reply DROPPED = new Reply.Failure(
+            ErrorCode.UNKNOWN, "the write was applied, but this node's buffers had no room for its reply");
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int FIRST_CHUNK_CAPACITY = 2 << 10;
 

@@ -4,6 +4,7 @@ import io.stillframe.access.Pass;
 import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.StillframeException;
@@ -137,7 +138,7 @@ final class RedisSession {
                 feeds.interrupt();
                 yield refuse(command, refusal);
             }
-            case Frame.Malformed(String problem) -> end(new Reply.Failure("ERR Protocol error: " + problem));
+            case Frame.Malformed(String problem) -> end(new Reply.Failure(ErrorCode.ERR, "Protocol error: " + problem));
         };
     }
 
@@ -153,8 +154,10 @@ final class RedisSession {
             ended = keyword.equals("POST") || keyword.equals("HOST:");
             return refuse(
                     null,
-                    new Refusal("ERR unknown command '" + arguments.previous() + "', with args beginning with: "
-                            + arguments.quoteRest()));
+                    new Refusal(
+                            ErrorCode.ERR,
+                            "unknown command '" + arguments.previous() + "', with args beginning with: "
+                                    + arguments.quoteRest()));
         }
         try {
             if (guard != null && command.access == Command.Access.WRITE) {
@@ -181,8 +184,10 @@ final class RedisSession {
         }
         requireRole(command);
         if (wantsOtherDatabase && command.access != Command.Access.NONE) {
-            throw new Refusal("ERR this connection's SELECT was refused, since there is only database 0. Take the"
-                    + " database out of the client's settings and use a key prefix, or send SELECT 0");
+            throw new Refusal(
+                    ErrorCode.ERR,
+                    "this connection's SELECT was refused, since there is only database 0. Take the"
+                            + " database out of the client's settings and use a key prefix, or send SELECT 0");
         }
         if (command == Command.WATCH) {
             hold(heldBytes);
@@ -192,7 +197,8 @@ final class RedisSession {
         }
         return switch (command.inMulti) {
             case RUNS -> parse(command, arguments);
-            case REFUSED -> throw new Refusal("ERR Command '" + command.label() + "' not allowed inside a transaction");
+            case REFUSED ->
+                throw new Refusal(ErrorCode.ERR, "Command '" + command.label() + "' not allowed inside a transaction");
             case QUEUED -> {
                 queue(parse(command, arguments), heldBytes);
                 yield QUEUED;
@@ -226,7 +232,7 @@ final class RedisSession {
     private void hold(long bytes) {
         long total = transaction.heldBytes() + bytes;
         if (total > TRANSACTION_BYTES_MAX) {
-            throw new Refusal("TOOLARGE the transaction is over the limit of 16 MiB");
+            throw new Refusal(ErrorCode.TOOLARGE, "the transaction is over the limit of 16 MiB");
         }
         Refusal objection = memory.gather(total);
         if (objection != null) {
@@ -296,7 +302,7 @@ final class RedisSession {
     /** After MULTI it lifts no refusal, since it may yet be discarded. */
     private RedisOperation select(Arguments arguments) {
         if (arguments.integer() != 0) {
-            throw new Refusal("ERR DB index is out of range");
+            throw new Refusal(ErrorCode.ERR, "DB index is out of range");
         }
         wantsOtherDatabase &= transaction.isOpen();
         return RedisOperation.Answer.OK;
@@ -362,7 +368,7 @@ final class RedisSession {
 
     private Transaction closeTransaction(Command command) {
         if (!transaction.isOpen()) {
-            throw new Refusal("ERR " + command + " without MULTI");
+            throw new Refusal(ErrorCode.ERR, command + " without MULTI");
         }
         Transaction closed = transaction;
         transaction = new Transaction();

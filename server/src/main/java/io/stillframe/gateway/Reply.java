@@ -17,16 +17,19 @@ sealed interface Reply {
 
     record Status(String text) implements Reply {}
 
-    /** The text starts with the error's prefix. */
-    record Failure(String text) implements Reply {
-        /** Prefixes that only Redis has, such as EXECABORT, count as ERR. */
-        ErrorCode code() {
-            for (ErrorCode code : ErrorCode.values()) {
-                if (text.startsWith(code.name())) {
-                    return code;
-                }
-            }
-            return ErrorCode.ERR;
+    /** The prefix is the first word on the wire. */
+    record Failure(ErrorCode code, String prefix, String message) implements Reply {
+        Failure(ErrorCode code, String message) {
+            this(code, code.name(), message);
+        }
+
+        /** With a prefix that only Redis has, such as EXECABORT. */
+        static Failure ofRedis(String prefix, String message) {
+            return new Failure(ErrorCode.ERR, prefix, message);
+        }
+
+        String text() {
+            return prefix + " " + message;
         }
     }
 
@@ -86,12 +89,11 @@ sealed interface Reply {
         return switch (Futures.unwrap(thrown)) {
             case Refusal refusal -> refusal.reply();
             case StillframeException failure
-            when FailureKind.NO_STATE_THEN.matches(failure) ->
-                new Failure(ErrorCode.TOOOLD + " " + failure.getMessage());
-            case StillframeException failure -> new Failure(prefix(failure.code()) + " " + failure.getMessage());
+            when FailureKind.NO_STATE_THEN.matches(failure) -> new Failure(ErrorCode.TOOOLD, failure.getMessage());
+            case StillframeException failure -> new Failure(prefix(failure.code()), failure.getMessage());
             default -> {
                 LoggerFactory.getLogger(Reply.class).error("A Redis command failed unexpectedly", thrown);
-                yield new Failure("UNKNOWN internal error; see the node's log");
+                yield new Failure(ErrorCode.UNKNOWN, "internal error; see the node's log");
             }
         };
     }

@@ -20,8 +20,8 @@ enum ReplyEncoder {
             case Reply.Bulk(byte[] bytes) -> writeString('$', bytes, out);
             case Reply.Status(String text) -> writeLine('+', text, out);
             // An error may quote the request, whose line breaks would end it early.
-            case Reply.Failure(String text) ->
-                writeLine('-', text.replace('\r', ' ').replace('\n', ' '), out);
+            case Reply.Failure failure ->
+                writeLine('-', failure.text().replace('\r', ' ').replace('\n', ' '), out);
             case Reply.Int(long value) -> writeNumber(':', value, out);
             case Reply.Array(List<Reply> items) -> writeItems('*', items.size(), items, out);
             case Reply.Pairs(List<Reply> items) when this == RESP3 -> writeItems('%', items.size() / 2, items, out);

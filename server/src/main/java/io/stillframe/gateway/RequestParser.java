@@ -1,6 +1,7 @@
 package io.stillframe.gateway;
 
 import io.netty.buffer.ByteBuf;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -138,7 +139,7 @@ final class RequestParser {
             return new Frame.Malformed("invalid multibulk length");
         }
         if (count > WORDS_MAX) {
-            skipRequest(new Refusal("TOOLARGE a request may have at most " + WORDS_MAX + " arguments"));
+            skipRequest(new Refusal(ErrorCode.TOOLARGE, "a request may have at most " + WORDS_MAX + " arguments"));
         }
         wordCount = (int) Math.max(count, 0);
         wordsLeft = wordCount;
@@ -160,9 +161,10 @@ final class RequestParser {
         }
         wordLength = (int) length;
         if (length > Limits.VALUE_BYTES_MAX) {
-            skipRequest(new Refusal("TOOLARGE an argument of " + length + " bytes is over the limit of 4 MiB"));
+            skipRequest(
+                    new Refusal(ErrorCode.TOOLARGE, "an argument of " + length + " bytes is over the limit of 4 MiB"));
         } else if (requestBytes + length > Limits.REQUEST_BYTES_MAX) {
-            skipRequest(new Refusal("TOOLARGE the request is over the limit of 16 MiB"));
+            skipRequest(new Refusal(ErrorCode.TOOLARGE, "the request is over the limit of 16 MiB"));
         }
         return enter(State.WORD_BODY);
     }

@@ -3,6 +3,7 @@ package io.stillframe.gateway;
 import io.stillframe.access.Pass;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Direction;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
@@ -65,7 +66,7 @@ final class ScanCommand {
     private static boolean isStringType(Arguments arguments) {
         String type = arguments.keyword();
         if (!type.equals("STRING") && !OTHER_TYPES.contains(type)) {
-            throw new Refusal("ERR unknown type name '" + arguments.previous() + "'");
+            throw new Refusal(ErrorCode.ERR, "unknown type name '" + arguments.previous() + "'");
         }
         return type.equals("STRING");
     }

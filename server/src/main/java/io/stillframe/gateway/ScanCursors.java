@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import java.security.SecureRandom;
@@ -48,7 +49,8 @@ final class ScanCursors {
     synchronized Position find(long cursor) {
         Position position = cursor == 0 ? START : positions.get(cursor);
         if (position == null) {
-            throw new Refusal("ERR invalid cursor: it has expired or comes from another node; start again from 0");
+            throw new Refusal(
+                    ErrorCode.ERR, "invalid cursor: it has expired or comes from another node; start again from 0");
         }
         return position;
     }

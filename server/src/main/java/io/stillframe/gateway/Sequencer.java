@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
@@ -25,7 +26,7 @@ final class Sequencer {
     private static final int SPANS_MAX = 16;
 
     private static final Reply CLOSED =
-            new Reply.Failure("UNAVAILABLE the connection is closing, so the command was not run");
+            new Reply.Failure(ErrorCode.UNAVAILABLE, "the connection is closing, so the command was not run");
 
     private final Backend backend;
     private final Map<Key, KeyLane> lanes = new HashMap<>();

@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ final class ServerCommands {
     }
 
     static Refusal unknownSubcommand(Arguments arguments, String known) {
-        return new Refusal("ERR unknown subcommand '" + arguments.previous() + "'. Try " + known + ".");
+        return new Refusal(ErrorCode.ERR, "unknown subcommand '" + arguments.previous() + "'. Try " + known + ".");
     }
 
     private static List<Map.Entry<String, List<String>>> infoSections(GatewayState gateway) {
@@ -117,7 +118,7 @@ final class ServerCommands {
 
     private static Reply describeNamed(Arguments arguments) {
         if (arguments.remaining() > 100 * Command.values().length) {
-            throw new Refusal("TOOLARGE too many command names; COMMAND describes them all");
+            throw new Refusal(ErrorCode.TOOLARGE, "too many command names; COMMAND describes them all");
         }
         List<Reply> descriptions = new ArrayList<>();
         while (arguments.hasMore()) {

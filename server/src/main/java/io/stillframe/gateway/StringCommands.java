@@ -1,5 +1,6 @@
 package io.stillframe.gateway;
 
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Step;
@@ -89,7 +90,7 @@ final class StringCommands {
                 List.of(new Step.Append(arguments.key(), arguments.bytes())),
                 results -> isDone(results.getFirst())
                         ? incrementReply(results.getFirst())
-                        : new Reply.Failure("TOOLARGE the value would be over the limit of 4 MiB"));
+                        : new Reply.Failure(ErrorCode.TOOLARGE, "the value would be over the limit of 4 MiB"));
     }
 
     static RedisOperation strlen(Arguments arguments) {
@@ -144,7 +145,7 @@ final class StringCommands {
         Key key = arguments.key();
         long decrement = arguments.integer();
         if (decrement == Long.MIN_VALUE) {
-            throw new Refusal("ERR decrement would overflow");
+            throw new Refusal(ErrorCode.ERR, "decrement would overflow");
         }
         return increment(key, -decrement);
     }
@@ -152,7 +153,7 @@ final class StringCommands {
     static Reply incrementReply(StepResult result) {
         byte[] sum = result.value();
         if (result.status() == StepResult.Status.OVERFLOW) {
-            return new Reply.Failure("ERR increment or decrement would overflow");
+            return new Reply.Failure(ErrorCode.ERR, "increment or decrement would overflow");
         }
         if (!isDone(result) || sum == null) {
             return Refusal.notAnInteger().reply();

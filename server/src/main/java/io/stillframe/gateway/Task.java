@@ -120,6 +120,6 @@ final class Task {
     private static Reply failedRead(Throwable failure) {
         return Futures.codeOf(failure) == ErrorCode.OVERLOADED
                 ? Reply.failure(failure)
-                : new Reply.Failure(ErrorCode.UNAVAILABLE + " " + Futures.messageOf(failure));
+                : new Reply.Failure(ErrorCode.UNAVAILABLE, Futures.messageOf(failure));
     }
 }

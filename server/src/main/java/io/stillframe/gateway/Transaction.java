@@ -149,7 +149,7 @@ final class Transaction {
     RedisOperation exec() {
         if (aborted) {
             return new RedisOperation.Answer(
-                    new Reply.Failure("EXECABORT Transaction discarded because of previous errors."));
+                    Reply.Failure.ofRedis("EXECABORT", "Transaction discarded because of previous errors."));
         }
         if (lostAWatch) {
             return new RedisOperation.Answer(Reply.NIL_ARRAY);

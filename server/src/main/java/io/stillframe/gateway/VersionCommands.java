@@ -3,6 +3,7 @@ package io.stillframe.gateway;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Direction;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Request;
@@ -40,20 +41,22 @@ final class VersionCommands {
             switch (arguments.keyword()) {
                 case "DEADLINE" -> {
                     if (deadline.isPresent() || !steps.isEmpty()) {
-                        throw new Refusal("ERR DEADLINE may come once, before the first PUT, DEL or INCRBY");
+                        throw new Refusal(ErrorCode.ERR, "DEADLINE may come once, before the first PUT, DEL or INCRBY");
                     }
                     deadline = OptionalLong.of(arguments.integerAtLeast(
                             1, "DEADLINE takes a timestamp, such as SF.NOW plus some nanoseconds"));
                 }
                 case "IFVERSION" -> {
                     if (!steps.isEmpty()) {
-                        throw new Refusal("ERR every IFVERSION must come before the first PUT, DEL or INCRBY");
+                        throw new Refusal(
+                                ErrorCode.ERR, "every IFVERSION must come before the first PUT, DEL or INCRBY");
                     }
                     conditions.add(hasVersion(arguments.key(), arguments));
                 }
                 case "IFATLEAST" -> {
                     if (!steps.isEmpty()) {
-                        throw new Refusal("ERR every IFATLEAST must come before the first PUT, DEL or INCRBY");
+                        throw new Refusal(
+                                ErrorCode.ERR, "every IFATLEAST must come before the first PUT, DEL or INCRBY");
                     }
                     conditions.add(new Condition.AtLeast(arguments.key(), arguments.integer()));
                 }
@@ -64,7 +67,7 @@ final class VersionCommands {
             }
         }
         if (steps.isEmpty()) {
-            throw new Refusal("ERR SF.TXN needs at least one PUT, DEL or INCRBY");
+            throw new Refusal(ErrorCode.ERR, "SF.TXN needs at least one PUT, DEL or INCRBY");
         }
         Write write = new Write(conditions, steps, false, deadline.orElse(Write.NO_DEADLINE));
         return new RedisOperation.Commit(write, written -> txnReply(steps, written));
