@@ -113,6 +113,11 @@ record BackupListText(Listed listed, boolean all) {
             String reason = Objects.requireNonNullElse(backup.pinReason(), "").replaceAll("\\p{Cc}+", " ");
             remarks.add(reason.isBlank() ? "pinned" : "pinned: " + reason);
         }
+        if (backup.borrowed() != null) {
+            remarks.add("borrows cluster " + backup.borrowed().cluster() + " as of "
+                    + Text.time(backup.borrowed().asOf())
+                    + (backup.standing() == Standing.LENDER_LOST ? ", which is lost" : ""));
+        }
         if (backup.merged()) {
             remarks.add(backup.awaitsProof() ? "merged, not known to be proved" : "merged");
         }

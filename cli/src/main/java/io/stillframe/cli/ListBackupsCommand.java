@@ -10,6 +10,7 @@ import io.stillframe.archive.View;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.MergeId;
+import io.stillframe.backup.api.ScheduleCalls.Borrowed;
 import io.stillframe.protocol.Timestamp;
 import java.time.Instant;
 import java.util.List;
@@ -38,6 +39,10 @@ final class ListBackupsCommand extends BackupCommands.OnCollection {
             boolean precedesRecovery,
             boolean merged,
             boolean awaitsProof,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Borrowed borrowed,
+
             String clusterId,
             boolean pinned,
 
@@ -58,6 +63,9 @@ final class ListBackupsCommand extends BackupCommands.OnCollection {
                     precedesRecovery,
                     MergeId.isMerged(backup.id()),
                     view.has(backup, Standing.UNPROVED),
+                    backup.borrows()
+                            ? new Borrowed(backup.loan().lender(), backup.loan().asOf())
+                            : null,
                     backup.clusterId(),
                     pinned,
                     pinReason);

@@ -5,6 +5,7 @@ import io.stillframe.archive.Tiers;
 import io.stillframe.archive.format.KeySource;
 import io.stillframe.backup.api.DrillReport;
 import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CopyInfo;
 import io.stillframe.backup.api.ScheduleCalls.Drilling;
 import io.stillframe.backup.api.ScheduleCalls.Merging;
@@ -41,6 +42,7 @@ final class ScheduleText {
                 .field("Keeps", keeps(schedule.keepSeconds(), options.policy().tiers()))
                 .field("Last success", schedule.lastSuccess() == 0 ? "none yet" : Text.time(schedule.lastSuccess()))
                 .field("Lag", schedule.lagSeconds() == null ? null : Text.seconds(schedule.lagSeconds()))
+                .field("Borrowed full", borrowed(schedule))
                 .field("Jobs", schedule.running().isEmpty() ? null : Text.list(schedule.running()))
                 .field("Missed", schedule.warnings().isEmpty() ? schedule.missed() : null);
         CopyInfo copy = schedule.copy();
@@ -73,6 +75,14 @@ final class ScheduleText {
         }
         schedule.warnings().forEach(warning -> table.field("Warning", warning));
         return table.toString();
+    }
+
+    static @Nullable String borrowed(ScheduleInfo schedule) {
+        ScheduleCalls.Borrowed loan = schedule.borrowed();
+        return loan == null
+                ? null
+                : "cluster " + loan.cluster() + " as of " + Text.time(loan.asOf())
+                        + ", until a full of its own is complete";
     }
 
     private static String lastDrill(Drilling drill) {

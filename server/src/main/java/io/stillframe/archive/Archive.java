@@ -120,6 +120,10 @@ public final class Archive implements AutoCloseable {
         return new Merges(this, destination, keys, inventory);
     }
 
+    public Loans loans() {
+        return new Loans(this);
+    }
+
     public Marks marks() {
         return new Marks(this, destination, keys);
     }
@@ -230,7 +234,10 @@ public final class Archive implements AutoCloseable {
 
     public Iterator<Version> dump(String id, Executor executor) {
         Manifest backup = manifests.open(listed(id));
-        return new BackupReader(new SectionsAhead(files.of(backup), new PieceIndex(files, backup, Span.ALL), executor));
+        return backup.borrows()
+                ? lentRows(backup, Span.ALL)
+                : new BackupReader(
+                        new SectionsAhead(files.of(backup), new PieceIndex(files, backup, Span.ALL), executor));
     }
 
     /** Reads all of one backup and those it builds on or, given no id, all of every backup. */
@@ -310,7 +317,7 @@ public final class Archive implements AutoCloseable {
 
     /** The span's live keys at the chain's time, in order. To resume, start the span just after the last key. */
     public VersionSource liveKeys(Chain chain, Span span) {
-        return liveKeys(chain, span, ReadAheadShares.bytesLeast(chain.backups().size()));
+        return liveKeys(chain, span, ReadAheadShares.bytesLeast(chain.withLent().size()));
     }
 
     /** The same with this much memory for fetched bytes. Up to {@link ReadAheadShares#bytesWanted}, more is faster. */
@@ -368,7 +375,7 @@ public final class Archive implements AutoCloseable {
      * than once. Of those that a restore wrote it gives only the last, once that restore has ended.
      */
     public void forEachVersion(Chain chain, Key key, Consumer<Version> action) {
-        new KeyHistory(inventory, manifests, keys, files).forEachVersion(chain, key, action);
+        new KeyHistory(this, inventory, manifests, keys, files).forEachVersion(chain, key, action);
     }
 
     /** Keeps what a restore of the cluster's backups to {@code from} or later needs. It replaces the reader's last hold. */
@@ -411,6 +418,11 @@ public final class Archive implements AutoCloseable {
         }
         reads.awaitAll();
         return results;
+    }
+
+    /** What a borrowed full holds of the span. */
+    Iterator<Version> lentRows(Manifest borrowed, Span span) {
+        return scan(chain(List.of(borrowed.id()), borrowed.asOf()), span);
     }
 
     void requireMounted() {

@@ -73,8 +73,8 @@ record BeyondTheLog(
     /** Refuses a deletion that would cut off a backup which the log lacks. */
     void requireNoneNeeds(Set<String> going) {
         View view = view(Scope.ALL, Set.of());
-        RestorableTimes before = view.fitFor(Purpose.KEEPING);
-        RestorableTimes after = before.without(going);
+        RestorableTimes before = view.fitFor(Purpose.KEEPING).backed();
+        RestorableTimes after = before.without(going).backed();
         for (BackupSummary backup : before.all()) {
             if (view.has(backup, Standing.UNLISTED) && before.reaches(backup) && !after.reaches(backup)) {
                 throw ArchiveException.refused("nothing was deleted, because backup " + backup.id()

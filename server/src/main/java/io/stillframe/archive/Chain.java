@@ -1,45 +1,76 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Manifest;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A full backup and then the incrementals that, together, give the state at {@code asOf}. */
+/**
+ * A full backup and then the incrementals that, together, give the state at {@code asOf}. If the full is borrowed, another
+ * cluster's chain stands behind it.
+ */
 public final class Chain {
     private final List<Manifest> backups;
+    private final @Nullable Chain lender;
+    private final List<Manifest> withLent;
     private final Route route;
     private final long logicalBytes;
 
-    /** The manifests are those of the route's backups. */
-    Chain(Route route, List<Manifest> backups) {
+    Chain(Route route, Function<BackupSummary, Manifest> manifests) {
         this.route = route;
-        this.backups = List.copyOf(backups);
-        logicalBytes = backups.stream().mapToLong(Manifest::logicalBytes).sum();
+        backups = route.backups().stream().map(manifests).toList();
+        lender = route.lent() == null ? null : new Chain(route.lent(), manifests);
+        withLent = lender == null
+                ? backups
+                : Stream.concat(lender.withLent.stream(), backups.stream()).toList();
+        logicalBytes = withLent.stream().mapToLong(Manifest::logicalBytes).sum();
     }
 
+    /** Those of its own cluster. */
     public List<Manifest> backups() {
         return backups;
     }
 
-    /** With {@link #asOf}, all that another node needs to open the same chain. */
+    /** All that a reading opens: the lenders' backups, oldest first, and then its own. */
+    public List<Manifest> withLent() {
+        return withLent;
+    }
+
+    /** With {@link #asOf}, all that another node needs to open the same chain. Its own come first, and then its lender's. */
     public List<String> ids() {
-        return route.ids();
+        return lender == null
+                ? route.ids()
+                : Stream.concat(route.ids().stream(), lender.ids().stream()).toList();
     }
 
     public long asOf() {
         return route.asOf();
     }
 
-    /** Key and value bytes of all its versions, overwritten ones included. */
+    /** Key and value bytes of all its versions, overwritten and borrowed ones included. */
     public long logicalBytes() {
         return logicalBytes;
     }
 
     public long storedBytes() {
-        return backups.stream().mapToLong(Manifest::storedBytes).sum();
+        return withLent.stream().mapToLong(Manifest::storedBytes).sum();
+    }
+
+    @Nullable
+    Chain lender() {
+        return lender;
     }
 
     Route route() {
         return route;
+    }
+
+    /** Its first few backups. */
+    Chain start(int count) {
+        return new Chain(
+                route.start(count, 0), listed -> withLent.get(route.withLent().indexOf(listed)));
     }
 
     double shareOf(Manifest backup) {

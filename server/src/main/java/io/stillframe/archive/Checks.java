@@ -83,8 +83,8 @@ final class Checks {
     /** Of the keys that were live when a rollback began which still runs at the chain's time, and have expired since. */
     private Fingerprint expiredDuringRollbacks(Chain chain) {
         DataFiles files = new DataFiles(destination, keys);
-        LiveKeys.Fetching fetching =
-                new LiveKeys.Fetching(ReadAheadShares.bytesLeast(chain.backups().size()), files.fetcher());
+        LiveKeys.Fetching fetching = new LiveKeys.Fetching(
+                ReadAheadShares.bytesLeast(chain.withLent().size()), files.fetcher());
         Fingerprint.Builder expired = new Fingerprint.Builder();
         for (RunningRestore restore :
                 inventory.manifests().restoresAt(chain.backups().getLast(), chain.asOf())) {

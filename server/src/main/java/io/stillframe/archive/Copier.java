@@ -49,7 +49,8 @@ public final class Copier {
     /** A fingerprint follows its backup at once, so later than this many it is looked for only beside fulls. */
     private static final int RECENT_BACKUPS = 16;
 
-    private static final Purpose COPYING = Purpose.INHERITING.barring(Standing.LEAVING);
+    private static final Purpose COPYING =
+            Purpose.INHERITING.barring(Standing.LEAVING).tolerating(Standing.LENDER_LOST);
 
     /**
      * What a step did, and where it left the copy.
@@ -80,7 +81,12 @@ public final class Copier {
 
     /** Both collections at one time, and what follows from that. */
     private record Reading(
-            long sourceNumber, CopyPlan plan, Set<String> pinned, String clusterId, List<String> problems) {}
+            long sourceNumber,
+            CopyPlan plan,
+            Set<String> pinned,
+            String clusterId,
+            Set<String> predecessors,
+            List<String> problems) {}
 
     private final Archive source;
     private final Archive copy;
@@ -159,7 +165,12 @@ public final class Copier {
                 && !stale
                 && reading.plan().wanted().stream()
                         .noneMatch(b -> reading.pinned().contains(b.id()))) {
-            deleteSome(retention.of(reading.clusterId(), reading.plan().newest(), ago), bytes, announce);
+            deleteSome(
+                    retention
+                            .of(reading.clusterId(), reading.plan().newest(), ago)
+                            .after(reading.predecessors()),
+                    bytes,
+                    announce);
         } else {
             deleting &= lacksMore;
         }
@@ -229,12 +240,16 @@ public final class Copier {
             }
         }
         unfit.keySet().removeAll(heldIds);
+        Set<String> predecessors =
+                retention.keepNanos() == 0 ? Set.of() : new Descent(from, owner.cluster()).predecessors();
         long sourceAsOf = CopyPlan.newestIn(from.fitFor(COPYING));
         CopyPlan plan = new CopyPlan(
                 offered,
                 held,
                 pinned,
-                retention.of(owner.cluster(), Math.max(sourceAsOf, to.contents().newestAsOf(owner.cluster())), ago),
+                retention
+                        .of(owner.cluster(), Math.max(sourceAsOf, to.contents().newestAsOf(owner.cluster())), ago)
+                        .after(predecessors),
                 full -> !(listedThere.contains(full.id()) ? from : to).has(full, Standing.UNPROVED));
         Set<String> wanted = plan.wanted().stream().map(BackupSummary::id).collect(Collectors.toSet());
         transfers.keySet().retainAll(wanted);
@@ -244,6 +259,7 @@ public final class Copier {
                 plan,
                 pinned,
                 owner.cluster(),
+                predecessors,
                 unfit.entrySet().stream()
                         .map(why -> notCopied(why.getKey(), why.getValue()))
                         .toList());
@@ -348,9 +364,11 @@ public final class Copier {
         for (int attempts = 0; ; attempts++) {
             Inventory.requirePatience(attempts);
             View view = inventory.view(
-                    summary.startsChain()
-                            ? Scope.since(summary.asOf())
-                            : Scope.chainsFrom(summary.clusterId(), summary.encrypted(), summary.from()));
+                    summary.borrows()
+                            ? Scope.ALL
+                            : summary.startsChain()
+                                    ? Scope.since(summary.asOf())
+                                    : Scope.chainsFrom(summary.clusterId(), summary.encrypted(), summary.from()));
             Snapshot now = view.snapshot();
             CopyIdentity.requireCopy(now.entry().identity());
             boolean isListed = now.lists(summary.id());

@@ -1,9 +1,11 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.RoundId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,11 +36,12 @@ final class CopyPlan {
         List<BackupSummary> lacking =
                 offered.stream().filter(backup -> !ids.contains(backup.id())).toList();
         RestorableTimes both = new RestorableTimes(
-                Stream.concat(held.stream(), lacking.stream()).toList());
+                        Stream.concat(held.stream(), lacking.stream()).toList())
+                .backed();
         Predicate<BackupSummary> needless =
                 hasAgedOut(both, pinned, retention, isTrusted).or(backup -> isFolded(backup, both));
         wanted = lacking.stream()
-                .filter(both::reaches)
+                .filter(backup -> backup.borrows() ? both.backs(backup) : both.reaches(backup))
                 .filter(backup -> pinned.contains(backup.id()) || !needless.test(backup))
                 .collect(Collectors.toCollection(ArrayList::new));
     }
@@ -81,8 +84,10 @@ final class CopyPlan {
 
     /** Whether the backup could be restored if it were added to these. */
     static boolean follows(BackupSummary backup, RestorableTimes times) {
-        return backup.startsChain()
-                || times.coversPartOf(backup.clusterId(), backup.encrypted(), backup.from(), backup.asOf());
+        return backup.borrows()
+                ? times.backs(backup)
+                : backup.startsChain()
+                        || times.coversPartOf(backup.clusterId(), backup.encrypted(), backup.from(), backup.asOf());
     }
 
     private static boolean isFolded(BackupSummary backup, RestorableTimes both) {
@@ -91,30 +96,44 @@ final class CopyPlan {
         return !wider.isEmpty() && wider.getFirst().encrypted() == backup.encrypted();
     }
 
-    /** At least all that the {@link Pruner} would take. */
+    /** At least all that the {@link Pruner} would take. With each borrowed full that goes, more may follow. */
     private static Predicate<BackupSummary> hasAgedOut(
             RestorableTimes both, Set<String> pinned, Retention retention, Predicate<BackupSummary> isTrusted) {
-        List<BackupSummary> own = both.backupsOf(retention.clusterId());
-        List<BackupSummary> agedFulls = own.reversed().stream()
-                .filter(full -> full.startsChain() && full.asOf() <= retention.keepFrom())
-                .toList();
-        if (agedFulls.isEmpty()) {
-            return _ -> false;
-        }
+        Set<String> gone = new HashSet<>();
         Predicate<BackupSummary> isUsable = Pruner.usable(isTrusted);
-        KeptBackups kept = new KeptBackups(own, pinned, retention, _ -> true, isUsable);
-        Set<String> unproved = agedFulls.stream()
+        boolean more = both.all().stream().anyMatch(full -> full.startsChain() && full.asOf() <= retention.keepFrom());
+        while (more) {
+            RestorableTimes left = both.without(gone);
+            KeptBackups kept = new KeptBackups(left.all(), pinned, retention, _ -> true, isUsable);
+            List<String> going = retention.clusters().stream()
+                    .flatMap(clusterId -> agedOf(clusterId, left, retention, isTrusted))
+                    .filter(id -> !kept.has(id))
+                    .toList();
+            gone.addAll(going);
+            more = going.stream().anyMatch(BorrowedId::isBorrowed);
+        }
+        return backup -> gone.contains(backup.id());
+    }
+
+    private static Stream<String> agedOf(
+            String clusterId, RestorableTimes all, Retention retention, Predicate<BackupSummary> isTrusted) {
+        List<BackupSummary> agedFulls = Pruner.fullsThatMayReplace(clusterId, all, retention)
+                .filter(full -> full.asOf() <= retention.keepFrom())
+                .toList();
+        List<BackupSummary> unproved = agedFulls.stream()
+                .filter(full -> full.clusterId().equals(clusterId))
                 .skip(1)
-                .filter(isTrusted.negate())
-                .map(BackupSummary::id)
-                .collect(Collectors.toSet());
-        RestorableTimes rest = both.without(unproved);
-        Set<String> replaced = agedFulls.stream()
-                .filter(isUsable)
-                .findFirst()
-                .map(base -> Set.copyOf(Pruner.replacedBy(base, own, false, retention)))
-                .orElse(Set.of());
-        return backup -> !kept.has(backup.id())
-                && (replaced.contains(backup.id()) || (unproved.contains(backup.id()) && rest.reaches(backup)));
+                .filter(full -> !full.borrows() && !isTrusted.test(full))
+                .toList();
+        RestorableTimes rest =
+                all.without(unproved.stream().map(BackupSummary::id).collect(Collectors.toSet()));
+        Stream<String> replaced = Stream.of(clusterId, retention.clusterId())
+                .distinct()
+                .flatMap(owner -> agedFulls.stream()
+                        .filter(full -> full.clusterId().equals(owner))
+                        .filter(Pruner.usable(isTrusted))
+                        .limit(1))
+                .flatMap(base -> Pruner.replacedBy(base, all.backupsOf(clusterId), false, retention).stream());
+        return Stream.concat(replaced, unproved.stream().filter(rest::reaches).map(BackupSummary::id));
     }
 }

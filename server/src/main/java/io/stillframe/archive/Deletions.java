@@ -58,6 +58,11 @@ public final class Deletions {
         return pruner().surplus(inventory.view(Scope.ALL), retention, before);
     }
 
+    /** The former owners from whose history this cluster's comes, as its newest backup tells. */
+    public Set<String> predecessorsOf(String clusterId) {
+        return new Descent(inventory.view(archive.chainsFrom(clusterId, Long.MAX_VALUE)), clusterId).predecessors();
+    }
+
     public Pins pins() {
         return eraser.pins();
     }
@@ -111,7 +116,7 @@ public final class Deletions {
     public ReadBack readBack(String id) {
         Manifest backup = inventory.manifests().get(id);
         Route alone = new Route(List.of(inventory.manifests().summaryOf(backup)), backup.asOf());
-        return new ReadBack(archive.merges(), files.forChecking(backup), new Chain(alone, List.of(backup)));
+        return new ReadBack(archive.merges(), files.forChecking(backup), new Chain(alone, _ -> backup));
     }
 
     /**
@@ -188,7 +193,7 @@ public final class Deletions {
      */
     public @Nullable String whyFilesMayBeLost(Contents contents, long keepNanos, long now) {
         List<Long> fulls = contents.backups().stream()
-                .filter(BackupSummary::startsChain)
+                .filter(full -> full.startsChain() && !full.borrows())
                 .map(BackupSummary::asOf)
                 .toList();
         long oldestNeeded = fulls.isEmpty() ? now : keepNanos > 0 ? fulls.getFirst() : fulls.getLast();

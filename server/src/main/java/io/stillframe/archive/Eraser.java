@@ -6,7 +6,9 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Section;
@@ -79,6 +81,7 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
             }
             try {
                 pins().requireSpared(view.snapshot(), chosen.ids());
+                Loans.requireSpared(view.snapshot(), chosen.ids());
             } catch (ArchiveException refusal) {
                 // The pin may have come since the choice, which then gets a second try.
                 if (metPin || refusal.isRetryable()) {
@@ -300,6 +303,9 @@ record Eraser(Destination destination, Inventory inventory, Manifests manifests,
         if (folder.deleteRest() == 0) {
             // A folder goes only as one of its files is deleted.
             destination.delete(List.of(Layout.markOf(id)));
+        }
+        if (BorrowedId.isBorrowed(id)) {
+            destination.delete(List.of(Holds.loanSignOf(id)));
         }
     }
 

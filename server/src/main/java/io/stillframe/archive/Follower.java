@@ -4,11 +4,13 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.archive.format.Window;
+import io.stillframe.history.Birth;
 import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Optional;
@@ -105,8 +107,7 @@ public final class Follower {
                         .firstLackingFiles(incrementals.backups(), Span.ALL)
                         .map(id -> Math.max(1, incrementals.ids().indexOf(id)))
                         .orElse(incrementals.ids().size());
-        return new Chain(
-                incrementals.route().start(count, 0), incrementals.backups().subList(0, count));
+        return incrementals.start(count);
     }
 
     /**
@@ -182,6 +183,34 @@ public final class Follower {
                         .filter(backup -> noted.contains(backup.id())
                                 && backup.clusterId().equals(clusterId))
                         .map(backup -> new Window(backup.asOf(), backup.asOf()));
+    }
+
+    /** The successor's state at its birth is that of the birth's source. */
+    public record Handover(String successor, Birth birth) {}
+
+    /** The next step from the cluster's history, as it was at that time, towards the owner's. Empty if that is the same, or does not come from it. */
+    public Optional<Handover> handover(String clusterId, long reached) {
+        View view = judge.view(Scope.ALL);
+        Identity identity = view.snapshot().entry().identity();
+        if (identity == null) {
+            return Optional.empty();
+        }
+        Descent descent = new Descent(view, identity.cluster());
+        return descent.handoverFrom(clusterId, reached).filter(_ -> descent.follows(clusterId));
+    }
+
+    /** Whether the cluster's backups show that it wrote nothing after the first time, and up to the second. */
+    public boolean wroteNothing(String clusterId, long after, long until) {
+        if (after == until) {
+            return true;
+        }
+        Chain between = judge.chain(Scope.ALL, view -> {
+            List<BackupSummary> links = view.fitFor(Purpose.FOLLOWING)
+                    .line(clusterId, keys.encrypts())
+                    .across(after, until);
+            return links.isEmpty() ? null : new Route(links, until);
+        });
+        return between != null && !changes(between, after, Span.ALL).hasNext();
     }
 
     /** Opens incrementals that {@link #following} chose earlier. */

@@ -27,11 +27,12 @@ final class Heirs {
         Set<String> ids = Set.copyOf(deletion.ids());
         RestorableTimes before = view.fitFor(Purpose.KEEPING);
         going = before.only(backup -> ids.contains(backup.id())).all();
-        staying = before.without(ids).without(view.leaving());
+        staying = before.without(ids).without(view.leaving()).backed();
         all = new LinkedHashSet<>(deletion.inFavourOf());
         favoured = staying.only(all::contains);
         keptFrom = deletion.keptFrom();
         going.reversed().forEach(backup -> all.addAll(of(backup)));
+        all.addAll(staying.lentToAny(all));
     }
 
     /** Each must have been read back. */
@@ -41,7 +42,10 @@ final class Heirs {
 
     /** The rest of their chains. No moment comes to depend on these, so only their manifests are checked. */
     Set<BackupSummary> links() {
-        return staying.linksTo(Stream.concat(going.stream(), all.stream()).toList());
+        Set<BackupSummary> links =
+                staying.linksTo(Stream.concat(going.stream(), all.stream()).toList());
+        links.addAll(staying.lentToAny(links));
+        return links;
     }
 
     private List<BackupSummary> of(BackupSummary backup) {

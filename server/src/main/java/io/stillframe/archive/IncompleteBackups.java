@@ -34,7 +34,7 @@ public final class IncompleteBackups {
     }
 
     public Optional<BackupSummary> firstIn(Chain chain) {
-        return chain.route().backups().stream().filter(this::mayLackKeys).findFirst();
+        return chain.route().withLent().stream().filter(this::mayLackKeys).findFirst();
     }
 
     public void requireNoneIn(Chain chain) {

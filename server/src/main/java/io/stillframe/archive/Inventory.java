@@ -42,8 +42,14 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer, Cata
         return read(_ -> List.of());
     }
 
+    /** If the scope has a borrowed full, it has all backups, since any may be needed for that one. */
     Snapshot snapshot(Scope scope) {
-        return read(entry -> log.backups(entry, scope.farEnough()));
+        return read(entry -> {
+            List<BackupSummary> scoped = log.backups(entry, scope.farEnough());
+            return scoped.stream().anyMatch(BackupSummary::borrows)
+                    ? log.backups(entry, Scope.ALL.farEnough())
+                    : scoped;
+        });
     }
 
     /** A time that the owner has reached, whatever this machine's clock shows: that of the newest backup, or 0. */
@@ -249,7 +255,11 @@ record Inventory(CollectionLog log, Manifests manifests, Importer importer, Cata
         Set<String> ids = new HashSet<>(named);
         ids.addAll(unusable);
         ids.addAll(snapshot.entry().suspects());
-        Line.newestChains(listed, unusable).forEach(backup -> ids.add(backup.id()));
+        List<BackupSummary> chains = Line.newestChains(listed, unusable);
+        chains.forEach(backup -> ids.add(backup.id()));
+        if (chains.stream().anyMatch(BackupSummary::borrows)) {
+            new RestorableTimes(listed).without(unusable).lentToAny(chains).forEach(backup -> ids.add(backup.id()));
+        }
         RestorableTimes newest = new RestorableTimes(
                         listed.subList(Math.max(0, listed.size() - CHECKED_MAX), listed.size()))
                 .without(unusable);

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,18 +59,22 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
         Set<String> suspects = new HashSet<>();
         while (true) {
             View view = view(scope, suspects);
-            Route route = choice.apply(view);
-            if (route == null) {
+            Route own = choice.apply(view);
+            if (own == null) {
                 return null;
             }
-            route.backups().forEach(inventory.keys()::requireOpens);
+            own.backups().forEach(inventory.keys()::requireOpens);
+            Route route = view.completed(own);
+            route.withLent().forEach(inventory.keys()::requireOpens);
             try {
                 return new Chosen(inventory.manifests().open(route), view);
             } catch (ArchiveException failure) {
-                if (!suspects.addAll(route.ids())) {
+                List<String> ids =
+                        route.withLent().stream().map(BackupSummary::id).toList();
+                if (!suspects.addAll(ids)) {
                     throw failure;
                 }
-                inventory.manifests().forget(route.ids());
+                inventory.manifests().forget(ids);
             }
         }
     }
@@ -78,19 +86,36 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
         return chosen == null ? null : chosen.chain();
     }
 
-    /** Opens a route through the backups with these ids, or those that have replaced them. */
+    /** Opens a route through the backups with these {@linkplain Chain#ids ids}, or those that have replaced them. */
     Chain reopen(List<String> ids, Function<List<BackupSummary>, Route> choice) {
         Manifests manifests = inventory.manifests();
         Map<String, Manifest> found =
                 manifests.findAll(ids).stream().collect(Collectors.toMap(Manifest::id, backup -> backup));
-        Route route = choice.apply(present(ids, found));
-        route.backups().forEach(inventory.keys()::requireOpens);
+        Iterator<List<String>> segments = segmentsOf(ids, found).iterator();
+        Route own = choice.apply(present(segments.next(), found));
+        Route route = own.completedBy(borrowed -> !segments.hasNext()
+                ? null
+                : new RestorableTimes(present(segments.next(), found))
+                        .of(borrowed.loan().lender())
+                        .at(borrowed.loan().asOf(), inventory.keys()));
+        route = route != null ? route : view(Scope.ALL).completed(own);
+        route.withLent().forEach(inventory.keys()::requireOpens);
         return new Chain(
-                route,
-                route.backups().stream()
-                        .map(backup ->
-                                Objects.requireNonNullElseGet(found.get(backup.id()), () -> manifests.open(backup)))
-                        .toList());
+                route, backup -> Objects.requireNonNullElseGet(found.get(backup.id()), () -> manifests.open(backup)));
+    }
+
+    /** The ids of a chain's own backups, then its lender's, and so on. Each lender's begin with a full. */
+    private static List<List<String>> segmentsOf(List<String> ids, Map<String, Manifest> found) {
+        List<List<String>> segments = new ArrayList<>(List.of(new ArrayList<>()));
+        for (String id : ids) {
+            List<String> last = segments.getLast();
+            Manifest backup = found.get(id);
+            if (backup != null && backup.startsChain() && !last.isEmpty() && BorrowedId.isBorrowed(last.getFirst())) {
+                segments.add(new ArrayList<>());
+            }
+            segments.getLast().add(id);
+        }
+        return segments;
     }
 
     private View view(Scope scope, Set<String> checked) {
@@ -100,7 +125,9 @@ record Judge(Inventory inventory, @Nullable BeyondTheLog beyondTheLog) {
     /** The backups with these ids and, in place of each round that has been deleted since, those that replaced it. Oldest first. */
     private List<BackupSummary> present(List<String> ids, Map<String, Manifest> found) {
         Set<BackupSummary> backups = new TreeSet<>(BackupSummary.OLDEST_FIRST);
-        found.values().forEach(backup -> backups.add(inventory.manifests().summaryOf(backup)));
+        ids.stream()
+                .flatMap(id -> Stream.ofNullable(found.get(id)))
+                .forEach(backup -> backups.add(inventory.manifests().summaryOf(backup)));
         // The first round may begin before the chain's full, and what replaced that part of it may have been pruned.
         long fullAsOf = backups.stream()
                 .filter(BackupSummary::startsChain)

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The backups that pruning leaves however old they are: the fulls of the {@link Tiers}, and the pinned ones with their chains. */
+/** The backups that pruning leaves however old they are: the fulls of the {@link Tiers}, the pinned ones with their chains, and the chains that fulls borrow. */
 final class KeptBackups {
     /**
      * A kept full.
@@ -28,7 +28,7 @@ final class KeptBackups {
     private final List<Pick> picks = new ArrayList<>();
 
     /**
-     * @param listed the cluster's backups, oldest first, also those whose manifests are damaged for now
+     * @param listed every cluster's backups, oldest first, also those whose manifests are damaged for now
      * @param isSound whether nothing is known to be wrong with a backup
      * @param isUsable whether a full may take the place of others
      */
@@ -38,21 +38,23 @@ final class KeptBackups {
             Retention retention,
             Predicate<BackupSummary> isSound,
             Predicate<BackupSummary> isUsable) {
-        List<BackupSummary> fulls =
-                listed.reversed().stream().filter(Pruner::isWhole).toList();
+        List<String> clusters = retention.clusters();
+        List<BackupSummary> fulls = listed.reversed().stream()
+                .filter(full -> Pruner.isWhole(full) && clusters.contains(full.clusterId()))
+                .toList();
         for (Tier tier : retention.tiers().inUse()) {
             keep(tier, fulls, retention, isSound, isSound.and(isUsable));
         }
         ids.addAll(pinned);
         List<BackupSummary> chained = listed.stream()
-                .filter(backup -> pinned.contains(backup.id()) && !backup.startsChain())
+                .filter(backup -> backup.borrows() || (pinned.contains(backup.id()) && !backup.startsChain()))
                 .toList();
         if (!chained.isEmpty()) {
             RestorableTimes all = new RestorableTimes(listed);
             RestorableTimes dependable =
-                    all.only(isSound.and(backup -> !backup.startsChain() || isUsable.test(backup)));
-            chained.stream().flatMap(pin -> chainsOf(pin, all)).forEach(chain -> ids.addAll(chain.ids()));
-            chained.stream().flatMap(pin -> chainsOf(pin, dependable)).forEach(chain -> keep(chain, all));
+                    all.only(isSound.and(backup -> !backup.startsChain() || backup.borrows() || isUsable.test(backup)));
+            chained.stream().flatMap(needy -> chainsOf(needy, all)).forEach(chain -> ids.addAll(chain.ids()));
+            chained.stream().flatMap(needy -> chainsOf(needy, dependable)).forEach(chain -> keep(chain, all));
         }
     }
 
@@ -112,9 +114,12 @@ final class KeptBackups {
         picks.add(new Pick(full, rivals));
     }
 
-    private static Stream<Route> chainsOf(BackupSummary pin, RestorableTimes among) {
-        return Pins.endsOf(pin)
+    private static Stream<Route> chainsOf(BackupSummary needy, RestorableTimes among) {
+        if (needy.borrows()) {
+            return Stream.ofNullable(among.lentTo(needy));
+        }
+        return Pins.endsOf(needy)
                 .boxed()
-                .flatMap(time -> Stream.ofNullable(among.chainTo(pin.clusterId(), pin.encrypted(), time)));
+                .flatMap(time -> Stream.ofNullable(among.chainTo(needy.clusterId(), needy.encrypted(), time)));
     }
 }

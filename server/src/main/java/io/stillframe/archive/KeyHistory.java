@@ -13,6 +13,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,7 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /** Finds one key's versions in all of a cluster's backups, also in those of earlier chains. */
-record KeyHistory(Inventory inventory, Manifests manifests, Keyring keys, DataFiles files) {
+record KeyHistory(Archive archive, Inventory inventory, Manifests manifests, Keyring keys, DataFiles files) {
     private static final ReadAhead READ_AHEAD = new ReadAhead(256 << 10, false);
     private static final BinaryOperator<Version> NEWER =
             BinaryOperator.maxBy(Comparator.comparingLong(Version::timestamp));
@@ -71,8 +72,10 @@ record KeyHistory(Inventory inventory, Manifests manifests, Keyring keys, DataFi
         all.backups().stream()
                 .gather(Gatherers.windowFixed(Parallel.UNFINISHED_MAX))
                 .forEach(some -> {
-                    List<BackupReader> readers = some.stream()
-                            .map(backup -> new BackupReader(files, backup, span, READ_AHEAD, files.fetcher()))
+                    List<Iterator<Version>> readers = some.stream()
+                            .map(backup -> backup.borrows()
+                                    ? archive.lentRows(backup, span)
+                                    : new BackupReader(files, backup, span, READ_AHEAD, files.fetcher()))
                             .toList();
                     readers.forEach(reader -> reader.forEachRemaining(version -> {
                         Long nextRestore = restores.higherKey(version.timestamp());

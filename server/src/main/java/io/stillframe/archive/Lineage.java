@@ -195,7 +195,9 @@ public final class Lineage {
 
     /** By key, and then by rising timestamp. */
     public Iterator<Version> versions(Manifest backup, Span span) {
-        return new BackupReader(files, backup, span, READ_AHEAD, files.fetcher());
+        return backup.borrows()
+                ? archive.lentRows(backup, span)
+                : new BackupReader(files, backup, span, READ_AHEAD, files.fetcher());
     }
 
     /** The restores that were running at some time of the chain. */

@@ -27,8 +27,16 @@ import org.jspecify.annotations.Nullable;
 final class LiveKeys implements VersionSource {
     private record Head(VersionView key, VersionSource backup) {}
 
-    /** The memory that it may use beside {@link ReadAheadShares#bytesOfOpen}, and where backups are opened. */
-    record Fetching(long bytes, Executor executor) {}
+    /**
+     * The memory that it may use beside {@link ReadAheadShares#bytesOfOpen}, and where backups are opened.
+     *
+     * @param paidFor how many open backups that other memory has room for
+     */
+    record Fetching(long bytes, Executor executor, int paidFor) {
+        Fetching(long bytes, Executor executor) {
+            this(bytes, executor, ReadAheadShares.OPEN_BACKUPS);
+        }
+    }
 
     /** Keys that are all read as of one time. */
     private record Part(Span span, long asOf) {}
@@ -155,28 +163,43 @@ final class LiveKeys implements VersionSource {
     }
 
     private void open(Span span) {
-        List<Manifest> backups = chain.backups();
-        int fulls = backups.getFirst().startsChain() ? 1 : 0;
-        long bytes = fetching.bytes();
-        long ifAllOpen = ReadAheadShares.leftIfAllAreOpen(backups.size(), bytes);
+        Manifest first = chain.backups().getFirst();
+        List<Manifest> stored =
+                chain.backups().subList(first.borrows() ? 1 : 0, chain.backups().size());
+        int fulls = first.startsChain() && !first.borrows() ? 1 : 0;
+        long bytes = first.borrows()
+                ? ReadAheadShares.partFor(stored, chain.withLent(), fetching.bytes())
+                : fetching.bytes();
+        long ifAllOpen = ReadAheadShares.leftIfAllAreOpen(stored.size(), fetching.paidFor(), bytes);
         List<VersionSource> readers;
         if (ifAllOpen >= bytes / 2) {
-            readers = readersOf(backups, span, ifAllOpen);
+            readers = readersOf(stored, span, ifAllOpen);
         } else {
             long ofFull = fulls * bytes / 4;
-            readers = readersOf(backups.subList(0, fulls), span, ofFull);
+            readers = readersOf(stored.subList(0, fulls), span, ofFull);
             readers.add(new IncrementalsInPasses(
                     files,
-                    backups.subList(fulls, backups.size()),
+                    stored.subList(fulls, stored.size()),
                     span,
                     asOf,
                     new Fetching(bytes - ofFull, fetching.executor())));
         }
         // Only now, since this waits for each.
-        if (backups.getFirst().kind() == Kind.FULL) {
+        if (first.borrows()) {
+            int paidFor = Math.max(0, fetching.paidFor() - readers.size());
+            full = headOf(lent(span, new Fetching(fetching.bytes() - bytes, fetching.executor(), paidFor)));
+        } else if (first.kind() == Kind.FULL) {
             full = headOf(readers.removeFirst());
         }
         readers.forEach(this::enqueue);
+    }
+
+    private VersionSource lent(Span span, Fetching share) {
+        Chain lender = requireNonNull(chain.lender(), "a borrowed full is read with its lender's chain");
+        List<RunningRestore> restores = Manifests.restoresAt(lender.backups().getLast(), lender.asOf(), files.keys());
+        return new LentRows(
+                new LiveKeys(files, lender, span, restores, share),
+                chain.backups().getFirst().asOf());
     }
 
     private List<VersionSource> readersOf(List<Manifest> backups, Span span, long bytes) {

@@ -17,6 +17,7 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CheckedJson;
 import io.stillframe.archive.format.DamagedRecord;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
@@ -28,10 +29,12 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -115,9 +118,9 @@ final class Manifests {
 
     /** Reads the route's manifests now. Refuses if one is gone, or is not what the route was chosen for. */
     Chain open(Route route) {
-        List<Manifest> backups = new ArrayList<>();
-        sideBySide(route.backups(), this::open, backups::add);
-        return new Chain(route, backups);
+        Map<String, Manifest> opened = new HashMap<>();
+        sideBySide(route.withLent(), this::open, backup -> opened.put(backup.id(), backup));
+        return new Chain(route, backup -> Objects.requireNonNull(opened.get(backup.id())));
     }
 
     Manifest open(BackupSummary listed) {
@@ -279,6 +282,7 @@ final class Manifests {
     void store(Manifest backup, byte[] content) {
         String name = Layout.manifestOf(backup.id());
         remembered.remove(backup.id());
+        new Holds(destination).signLoan(backup);
         destination.putIfAbsent(name, content, Layout.folderOf(backup.id()));
         if (!Arrays.equals(content, destination.readExpected(name, 0, CheckedJson.BYTES_MAX))) {
             destination.putInExistingFolder(name, List.of(content), UploadLimits.patient(content.length));
@@ -340,6 +344,7 @@ final class Manifests {
                     + " restores and imports. Back up in shorter steps with --as-of, as a schedule does by itself");
         }
         String id = manifest.id();
+        new Holds(destination).signLoan(manifest);
         if (destination.putIfAbsent(Layout.manifestOf(id), content, Layout.folderOf(id))) {
             return manifest;
         }
@@ -360,6 +365,10 @@ final class Manifests {
 
     /** The restores that the cluster was in the middle of at a time that the backup covers, in key order. */
     List<RunningRestore> restoresAt(Manifest backup, long timestamp) {
+        return restoresAt(backup, timestamp, keys);
+    }
+
+    static List<RunningRestore> restoresAt(Manifest backup, long timestamp, Keyring keys) {
         return backup.restoresAt(timestamp)
                 .map(restore -> restore.open(backup.id(), keys.keyOf(backup)))
                 .sorted(Comparator.comparing(restore -> restore.span().start()))
@@ -383,7 +392,7 @@ final class Manifests {
     }
 
     private static Manifest parse(String json, String name) {
-        JsonNode tree = CheckedJson.parse(name, json, Manifest.FORMAT_IN_LOG);
+        JsonNode tree = CheckedJson.parse(name, json, Manifest.FORMAT_BORROWED);
         if (Stream.of("/cluster_id", "/kind", "/restores_running", "/catalog", "/catalog/file")
                 .anyMatch(field -> tree.at(field).isNull())) {
             throw new DamagedRecord(name, "a field has no value");

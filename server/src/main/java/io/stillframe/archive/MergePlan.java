@@ -40,7 +40,7 @@ record MergePlan(
     static long sliceBytesFor(Chain chain) {
         long wanted = Math.max(
                 chain.logicalBytes() / SLICES_WANTED,
-                SLICE_BYTES_PER_BACKUP * chain.backups().size());
+                SLICE_BYTES_PER_BACKUP * chain.withLent().size());
         return Math.max(Math.min(wanted, SLICE_BYTES_USUAL), chain.logicalBytes() / SLICES_MAX);
     }
 

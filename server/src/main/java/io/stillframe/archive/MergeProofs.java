@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.SealedFiles;
@@ -35,10 +36,10 @@ public final class MergeProofs {
         this.inventory = inventory;
     }
 
-    /** Whether the full was exported, or has been proved. Without its key, an encrypted one's proof does not count. */
+    /** Whether the full was exported, or has been proved. Without its key, an encrypted one's proof does not count. A borrowed one never is. */
     public boolean isTrusted(String id) {
         if (!MergeId.isMerged(id)) {
-            return true;
+            return !BorrowedId.isBorrowed(id);
         }
         Proved proved = sealed.readIfSound(Layout.proofOf(id), Proved.class);
         Manifest backup = proved == null ? null : inventory.manifests().find(id);

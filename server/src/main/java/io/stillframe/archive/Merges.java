@@ -161,7 +161,7 @@ public final class Merges {
             Long asOf = asked != null ? asked : interruptedAt(now);
             Chain chain = asOf != null ? soundChain(asOf, owner) : newestChain(owner);
             Manifest base = chain.backups().getFirst();
-            if (base.asOf() == chain.asOf()) {
+            if (base.asOf() == chain.asOf() && !base.borrows()) {
                 return new Start(base.id(), base.clusterId(), base.asOf(), null);
             }
             Optional<BackupSummary> existing = fullAt(
@@ -252,11 +252,12 @@ public final class Merges {
                 .mapToLong(BackupSummary::asOf)
                 .reduce(0, Math::max);
         Stream<RestorableTimes> fromMerged = all.backupsOf(full.clusterId()).stream()
-                .filter(base -> MergeId.isMerged(base.id()) && exportedAt < base.asOf() && base.asOf() < full.asOf())
+                .filter(base -> MergeId.isMerged(base.id()) && exportedAt <= base.asOf() && base.asOf() < full.asOf())
                 .map(base -> all.only(backup -> !backup.startsChain() || backup.equals(base)));
         LostWrites lost = view.lostWrites();
         return Stream.concat(Stream.of(exported), fromMerged)
                 .flatMap(among -> Stream.ofNullable(lost.chainAround(full, among)))
+                .flatMap(route -> Stream.ofNullable(route.completedBy(all::lentTo)))
                 .iterator();
     }
 
@@ -368,7 +369,8 @@ public final class Merges {
         Chain listed = soundChain(null, owner);
         if (listed.asOf() < newest.asOf()) {
             throw new ArchiveException(
-                    "the log lacks the newest backup, " + newest.ids().getLast() + ". Unless that is just being"
+                    "the log lacks the newest backup, "
+                            + newest.backups().getLast().id() + ". Unless that is just being"
                             + " completed, run `backup reindex`, or name an earlier moment with --as-of",
                     true,
                     null);
@@ -421,6 +423,7 @@ public final class Merges {
     private Optional<BackupSummary> fullAt(long asOf, String clusterId, List<BackupSummary> backups) {
         return backups.stream()
                 .filter(full -> full.startsChain()
+                        && !full.borrows()
                         && full.asOf() == asOf
                         && full.clusterId().equals(clusterId)
                         && full.encrypted() == keys.encrypts())

@@ -56,13 +56,15 @@ record NamedDeletion(Holds holds, Eraser eraser, Set<String> ids, long now) {
     private Deletion plan(List<String> order, View view) {
         view.contents().unreadable().forEach(id -> requireListed(id, view));
         RestorableTimes before = view.fitFor(Purpose.KEEPING);
-        RestorableTimes after = before.without(ids).without(view.leaving());
+        RestorableTimes backed = before.backed();
+        Loans.requireSpared(view.snapshot(), ids);
+        RestorableTimes after = backed.without(ids).without(view.leaving()).backed();
         List<BackupSummary> backups = before.all();
         backups.reversed().stream()
                 .filter(backup -> ids.contains(backup.id()))
                 .forEach(backup -> requireNotHeld(backup, before));
         for (BackupSummary backup : backups) {
-            Route was = ids.contains(backup.id()) ? null : before.chainTo(backup);
+            Route was = ids.contains(backup.id()) ? null : backed.chainTo(backup);
             if (was == null || was.backups().stream().map(BackupSummary::id).noneMatch(ids::contains)) {
                 continue;
             }

@@ -35,7 +35,8 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
     }
 
     /** Refuses if a full has to save the first gap. */
-    long startOfFirstGap(String clusterId, long oldestRetained) {
+    long startOfFirstGap(String clusterId, long retained) {
+        long oldestRetained = Math.max(retained, timeline.bornAt(clusterId));
         BackupSummary parent = firstEnd(clusterId, oldestRetained).orElseGet(() -> newest(clusterId));
         requireFollowable(parent);
         long start = unsavedAfter(Optional.of(parent), oldestRetained);
@@ -43,7 +44,8 @@ record Parents(RestorableTimes timeline, Keyring keys, long hiddenEnd) {
         return start;
     }
 
-    Cover cover(String clusterId, long oldestRetained) {
+    Cover cover(String clusterId, long retained) {
+        long oldestRetained = Math.max(retained, timeline.bornAt(clusterId));
         Optional<BackupSummary> end = firstEnd(clusterId, oldestRetained);
         List<BackupSummary> ends = timeline.endsOfCover(clusterId, keys);
         Route newest = ends.isEmpty() ? null : timeline.chainTo(ends.getLast());

@@ -95,7 +95,7 @@ final class Prover {
         if (earlier != null) {
             onRead.accept(earlier);
             String witness = "the backups from " + earlier.ids().getFirst() + " to "
-                    + earlier.ids().getLast() + " give";
+                    + earlier.backups().getLast().id() + " give";
             Fingerprint ofEarlier = hasher.apply(earlier);
             if (!held.equals(ofEarlier)) {
                 throw mismatch(backup, held, ofEarlier, witness);
@@ -133,7 +133,7 @@ final class Prover {
     }
 
     private @Nullable Chain chainWithout(Manifest full) {
-        return full.restoreOfAllKeysAt(full.asOf()).isPresent()
+        return full.borrows() || full.restoreOfAllKeysAt(full.asOf()).isPresent()
                 ? null
                 : opened(lost.chainAround(summaryOf(full), timeline));
     }
@@ -143,9 +143,8 @@ final class Prover {
     }
 
     private @Nullable Chain opened(@Nullable Route route) {
-        return route == null
-                ? null
-                : new Chain(route, route.ids().stream().map(manifests::get).toList());
+        Route whole = route == null ? null : route.completedBy(timeline::lentTo);
+        return whole == null ? null : new Chain(whole, backup -> Objects.requireNonNull(manifests.get(backup.id())));
     }
 
     private static ArchiveException mismatch(Manifest backup, Fingerprint held, Fingerprint expected, String witness) {

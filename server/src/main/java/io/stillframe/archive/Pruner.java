@@ -53,14 +53,31 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, BiPredicate<Snapsh
                 || !Collections.disjoint(contents.damaged().keySet(), retention.inUse())) {
             return Deletion.NONE;
         }
-        List<BackupSummary> ofCluster = new RestorableTimes(contents.backups()).backupsOf(retention.clusterId());
-        long keepFrom = oldestNeeded(ofCluster, retention);
+        KeptBackups kept = keptIn(view, retention, usable(isTrusted));
+        return retention.clusters().stream()
+                .map(clusterId -> chooseOf(clusterId, view, retention, kept, evidence, isLocked, isTrusted))
+                .filter(deletion -> !deletion.ids().isEmpty())
+                .findFirst()
+                .orElse(Deletion.NONE);
+    }
+
+    private Deletion chooseOf(
+            String clusterId,
+            View view,
+            Retention retention,
+            KeptBackups kept,
+            Evidence evidence,
+            Predicate<String> isLocked,
+            Predicate<BackupSummary> isTrusted) {
+        Contents contents = view.contents();
+        RestorableTimes all = new RestorableTimes(contents.backups());
+        List<BackupSummary> ofCluster = all.backupsOf(clusterId);
+        long keepFrom = oldestNeeded(clusterId, ofCluster, retention);
         Set<String> leaving = view.leaving();
-        List<BackupSummary> aged = ofCluster.reversed().stream()
-                .filter(backup -> backup.asOf() <= keepFrom && !leaving.contains(backup.id()))
+        List<BackupSummary> aged = fullsThatMayReplace(clusterId, all, retention)
+                .filter(full -> full.asOf() <= keepFrom && !leaving.contains(full.id()))
                 .toList();
         Predicate<BackupSummary> isUsable = usable(isTrusted);
-        KeptBackups kept = keptIn(view, retention, isUsable);
         Function<BackupSummary, Deletion> freedBy = full -> unlocked(
                 full,
                 replacedBy(full, ofCluster, contents.mayHeal(), retention).stream()
@@ -77,10 +94,24 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, BiPredicate<Snapsh
             heirs.addAll(kept.heirsOf(Set.copyOf(freed.ids()), base));
             return new Deletion(freed.ids(), freed.keptFrom(), heirs);
         }
-        List<String> spare = spareMerges(aged, view, retention, isTrusted)
+        List<String> spare = spareMerges(
+                        aged.stream()
+                                .filter(full -> full.clusterId().equals(clusterId))
+                                .toList(),
+                        view,
+                        retention,
+                        isTrusted)
                 .filter(id -> !kept.has(id) && !isLocked.test(id))
                 .toList();
         return new Deletion(spare, List.of());
+    }
+
+    /** The cluster's fulls and the owner's, newest first. */
+    static Stream<BackupSummary> fullsThatMayReplace(String clusterId, RestorableTimes all, Retention retention) {
+        return all.all().reversed().stream()
+                .filter(full -> full.startsChain()
+                        && (full.clusterId().equals(clusterId)
+                                || full.clusterId().equals(retention.clusterId())));
     }
 
     /** Empty also while a full is being read back, and if that has failed, which the reading reports. */
@@ -157,7 +188,6 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, BiPredicate<Snapsh
         Set<String> pinned = eraser.pins().ids(view.snapshot());
         return new KeptBackups(
                 Stream.concat(view.contents().backups().stream(), view.hidden().values().stream())
-                        .filter(backup -> backup.clusterId().equals(retention.clusterId()))
                         .sorted(BackupSummary.OLDEST_FIRST)
                         .toList(),
                 pinned,
@@ -169,13 +199,16 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, BiPredicate<Snapsh
     /**
      * A proof may take weeks, and each night's full would pile up meanwhile. An unproved one that no kept moment starts
      * from holds nothing that a trusted full and its incrementals do not.
+     *
+     * @param fulls one cluster's aged ones, newest first
      */
     private static Stream<String> spareMerges(
-            List<BackupSummary> agedNewestFirst, View view, Retention retention, Predicate<BackupSummary> isTrusted) {
-        List<BackupSummary> fulls =
-                agedNewestFirst.stream().filter(BackupSummary::startsChain).toList();
-        Set<String> unproved =
-                fulls.stream().filter(isTrusted.negate()).map(BackupSummary::id).collect(Collectors.toSet());
+            List<BackupSummary> fulls, View view, Retention retention, Predicate<BackupSummary> isTrusted) {
+
+        Set<String> unproved = fulls.stream()
+                .filter(full -> !full.borrows() && !isTrusted.test(full))
+                .map(BackupSummary::id)
+                .collect(Collectors.toSet());
         if (unproved.isEmpty()) {
             return Stream.of();
         }
@@ -201,7 +234,9 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, BiPredicate<Snapsh
     }
 
     static boolean isWhole(BackupSummary backup) {
-        return backup.startsChain() && backup.restoreOfAllKeysAt(backup.asOf()).isEmpty();
+        return backup.startsChain()
+                && !backup.borrows()
+                && backup.restoreOfAllKeysAt(backup.asOf()).isEmpty();
     }
 
     /**
@@ -248,25 +283,41 @@ record Pruner(Holds holds, Eraser eraser, MergeProofs proofs, BiPredicate<Snapsh
 
     /**
      * Newest first, so that no remaining incremental is ever without the backups it follows. No plain one can follow an
-     * encrypted base, so that replaces the plain backups only once it is past them all.
+     * encrypted base, so that replaces the plain backups only once it is past them all. Nor can any follow a successor's, so the
+     * chains to its time and to later ones stay.
      */
     static List<String> replacedBy(
             BackupSummary base, List<BackupSummary> ofCluster, boolean someUnreadable, Retention retention) {
         boolean outlivesPlain = base.encrypted()
                 && !someUnreadable
                 && ofCluster.stream().allMatch(backup -> backup.encrypted() || backup.asOf() <= base.asOf());
+        Set<BackupSummary> needed = neededBeside(base, ofCluster);
         return ofCluster.reversed().stream()
                 .filter(backup -> backup.encrypted() == base.encrypted() || outlivesPlain)
+                .filter(backup -> !needed.contains(backup))
                 .filter(backup -> backup.asOf() <= base.asOf() && !backup.equals(base))
                 .map(BackupSummary::id)
                 .filter(id -> !retention.inUse().contains(id))
                 .toList();
     }
 
-    private long oldestNeeded(List<BackupSummary> ofCluster, Retention retention) {
-        long held = holds.oldest(retention.clusterId(), retention.now())
-                .map(Holds.Hold::from)
-                .orElse(Long.MAX_VALUE);
+    private static Set<BackupSummary> neededBeside(BackupSummary base, List<BackupSummary> ofCluster) {
+        if (ofCluster.isEmpty() || ofCluster.getFirst().clusterId().equals(base.clusterId())) {
+            return Set.of();
+        }
+        RestorableTimes own = new RestorableTimes(ofCluster);
+        List<BackupSummary> later =
+                ofCluster.stream().filter(backup -> backup.asOf() > base.asOf()).toList();
+        Set<BackupSummary> needed = own.linksTo(later);
+        Route toBase =
+                later.isEmpty() ? null : own.chainTo(later.getFirst().clusterId(), base.encrypted(), base.asOf());
+        needed.addAll(toBase == null ? List.of() : toBase.backups());
+        return needed;
+    }
+
+    private long oldestNeeded(String clusterId, List<BackupSummary> ofCluster, Retention retention) {
+        long held =
+                holds.oldest(clusterId, retention.now()).map(Holds.Hold::from).orElse(Long.MAX_VALUE);
         return ofCluster.stream()
                 .filter(backup -> retention.inUse().contains(backup.id()))
                 .mapToLong(BackupSummary::asOf)

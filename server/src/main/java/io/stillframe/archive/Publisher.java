@@ -8,6 +8,7 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.CatalogWriter;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Keyring;
@@ -167,9 +168,12 @@ record Publisher(
 
     /** Reads the collection, and refuses unless the backup is listed there or may be. */
     private Snapshot allowing() {
-        View view = inChain && spec.kind() == Kind.INCREMENTAL
-                ? inventory.view(Scope.chainsFrom(spec.clusterId(), keys.encrypts(), spec.from()))
-                : null;
+        BorrowedId loan = BorrowedId.parse(spec.id());
+        View view = loan != null
+                ? inventory.view(Scope.ALL)
+                : inChain && spec.kind() == Kind.INCREMENTAL
+                        ? inventory.view(Scope.chainsFrom(spec.clusterId(), keys.encrypts(), spec.from()))
+                        : null;
         Snapshot now = view == null ? inventory.snapshot(Scope.since(spec.asOf())) : view.snapshot();
         if (now.lists(spec.id())) {
             return now;
@@ -182,7 +186,9 @@ record Publisher(
         if (now.entry().erasing().contains(spec.id())) {
             throw deleted();
         }
-        if (view != null
+        if (view != null && loan != null) {
+            Loans.requireBacked(view, loan, keys.encrypts());
+        } else if (view != null
                 && !view.dependable().coversPartOf(spec.clusterId(), keys.encrypts(), spec.from(), spec.asOf())) {
             // One that the store cannot read for now may be what it follows.
             view.contents().requireNoneUnreadable();

@@ -5,6 +5,7 @@ import static io.stillframe.archive.Standing.DAMAGED_DATA;
 import static io.stillframe.archive.Standing.DAMAGED_MANIFEST;
 import static io.stillframe.archive.Standing.HOLDS_LOST_WRITES;
 import static io.stillframe.archive.Standing.LEAVING;
+import static io.stillframe.archive.Standing.LENDER_LOST;
 import static io.stillframe.archive.Standing.MAY_LACK_KEYS;
 import static io.stillframe.archive.Standing.OTHER_KEY;
 import static io.stillframe.archive.Standing.UNLISTED;
@@ -14,7 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
-/** What backups are wanted for, as the standings that make one unfit. This is the only table of such rules. */
+/** What backups are wanted for, as the standings that make one unfit. This is the only table of such rules. One that bars {@link Standing#LENDER_LOST} applies to a borrowed full's lender too. */
 record Purpose(Set<Standing> barred) {
     /** A deletion must spare all that may be sound. */
     static final Purpose KEEPING = new Purpose(EnumSet.of(DAMAGED_MANIFEST));
@@ -23,10 +24,10 @@ record Purpose(Set<Standing> barred) {
     static final Purpose READING = KEEPING.barring(UNREADABLE);
 
     /** A new backup may follow these. */
-    static final Purpose BUILDING = READING.barring(LEAVING, UNLISTED);
+    static final Purpose BUILDING = READING.barring(LENDER_LOST, LEAVING, UNLISTED);
 
     /** A tier keeps these, and others are deleted in their favour, though only once they have been read back. */
-    static final Purpose INHERITING = READING.barring(DAMAGED_DATA, BUILT_ON_LOST_WRITES);
+    static final Purpose INHERITING = READING.barring(DAMAGED_DATA, LENDER_LOST, BUILT_ON_LOST_WRITES);
 
     /** The cluster may let go of the history that these cover. */
     static final Purpose VOUCHING = BUILDING.barring(DAMAGED_DATA, BUILT_ON_LOST_WRITES, HOLDS_LOST_WRITES);

@@ -48,15 +48,20 @@ public final class ReadAheadShares {
     }
 
     /** What would be left of these bytes for fetching. It may be negative. */
-    static long leftIfAllAreOpen(int backups, long bytes) {
-        return bytes - (backups * BYTES_PER_OPEN_BACKUP - bytesOfOpen(backups));
+    static long leftIfAllAreOpen(int backups, int paidFor, long bytes) {
+        return bytes - Math.max(0, backups - paidFor) * BYTES_PER_OPEN_BACKUP;
+    }
+
+    /** What some of a chain's backups get of its bytes: half goes by their sizes, and half by their number, so that small ones can work too. */
+    static long partFor(List<Manifest> some, List<Manifest> all, long bytes) {
+        double bySize =
+                Arrays.stream(rootsOf(some)).sum() / Arrays.stream(rootsOf(all)).sum();
+        return (long) (bytes * (bySize + (double) some.size() / all.size()) / 2);
     }
 
     /** One for each of the backups, which together hold at most these bytes. */
     static List<ReadAhead> of(List<Manifest> backups, long bytes) {
-        double[] roots = backups.stream()
-                .mapToDouble(backup -> Math.sqrt((double) Math.max(1, backup.storedBytes())))
-                .toArray();
+        double[] roots = rootsOf(backups);
         double sum = Arrays.stream(roots).sum();
         double largest = Arrays.stream(roots).max().orElse(1);
         long ifAllEarly = (bytes / 2 - FETCH_BYTES_MAX) / Math.max(1, roots.length - 1);
@@ -79,5 +84,11 @@ public final class ReadAheadShares {
 
     private static long totalOf(int[] sizes) {
         return Arrays.stream(sizes).asLongStream().sum();
+    }
+
+    private static double[] rootsOf(List<Manifest> backups) {
+        return backups.stream()
+                .mapToDouble(backup -> Math.sqrt((double) Math.max(1, backup.storedBytes())))
+                .toArray();
     }
 }

@@ -2,11 +2,13 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Window;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,6 +75,52 @@ final class RestorableTimes {
 
     RestorableTimes without(Set<String> ids) {
         return ids.isEmpty() ? this : only(backup -> !ids.contains(backup.id()));
+    }
+
+    /** Without the borrowed fulls whose lenders' moments it cannot restore. */
+    RestorableTimes backed() {
+        Set<String> unbacked = backups.stream()
+                .filter(backup -> backup.borrows() && !backs(backup))
+                .map(BackupSummary::id)
+                .collect(Collectors.toSet());
+        return unbacked.isEmpty() ? this : without(unbacked).backed();
+    }
+
+    /** Whether it covers the moment that the borrowed full holds. */
+    boolean backs(BackupSummary borrowed) {
+        BorrowedId loan = borrowed.loan();
+        return coversPartOf(loan.lender(), borrowed.encrypted(), loan.asOf(), loan.asOf());
+    }
+
+    @Nullable
+    Route lentTo(BackupSummary borrowed) {
+        return chainTo(
+                borrowed.loan().lender(), borrowed.encrypted(), borrowed.loan().asOf());
+    }
+
+    /** All that the borrowed fulls among these rest on, at any depth. */
+    Set<BackupSummary> lentToAny(Collection<BackupSummary> some) {
+        Set<BackupSummary> lent = new LinkedHashSet<>();
+        Queue<BackupSummary> borrowed =
+                some.stream().filter(BackupSummary::borrows).collect(Collectors.toCollection(ArrayDeque::new));
+        while (!borrowed.isEmpty()) {
+            Route route = lentTo(borrowed.remove());
+            for (BackupSummary link : route == null ? List.<BackupSummary>of() : route.backups()) {
+                if (lent.add(link) && link.borrows()) {
+                    borrowed.add(link);
+                }
+            }
+        }
+        return lent;
+    }
+
+    /** The time of the cluster's newest borrowed full, or 0. What came between its earlier backups and that is another cluster's history. */
+    long bornAt(String clusterId) {
+        return backupsOf(clusterId).stream()
+                .filter(BackupSummary::borrows)
+                .mapToLong(BackupSummary::asOf)
+                .max()
+                .orElse(0);
     }
 
     /** The chain to the newest backup. If that is cut off, an older state is not offered in its place. */
@@ -216,10 +265,17 @@ final class RestorableTimes {
         return between(covered(clusterId).windows(), clusterId);
     }
 
-    private static List<Period> between(List<Window> windows, String clusterId) {
+    /** Before a borrowed full, another cluster served. */
+    private List<Period> between(List<Window> windows, String clusterId) {
+        Set<Long> births = backupsOf(clusterId).stream()
+                .filter(BackupSummary::borrows)
+                .map(BackupSummary::asOf)
+                .collect(Collectors.toSet());
         List<Period> gaps = new ArrayList<>();
         for (int i = 1; i < windows.size(); i++) {
-            gaps.add(new Period(windows.get(i - 1).last(), windows.get(i).first(), clusterId));
+            if (!births.contains(windows.get(i).first())) {
+                gaps.add(new Period(windows.get(i - 1).last(), windows.get(i).first(), clusterId));
+            }
         }
         return gaps;
     }
@@ -232,6 +288,10 @@ final class RestorableTimes {
         return backups.stream()
                 .filter(backup -> backup.asOf() <= recoveredAfter.getOrDefault(backup.clusterId(), -1L))
                 .toList();
+    }
+
+    Set<String> clusterIds() {
+        return byCluster.keySet();
     }
 
     /** Oldest first. */

@@ -1,8 +1,10 @@
 package io.stillframe.archive;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param beingProved the merged full that is being compared with the cluster, if any
  * @param tiers the older fulls that stay
  * @param ago gives the time that is surely so long ago, even if clocks have jumped
+ * @param predecessors the former owners whose backups age with this cluster's, since they are its past
  */
 public record Retention(
         String clusterId,
@@ -22,8 +25,30 @@ public record Retention(
         long now,
         @Nullable String beingProved,
         Tiers tiers,
-        ToLongFunction<Duration> ago) {
+        ToLongFunction<Duration> ago,
+        Set<String> predecessors) {
+    public Retention(
+            String clusterId,
+            long keepFrom,
+            Set<String> inUse,
+            long now,
+            @Nullable String beingProved,
+            Tiers tiers,
+            ToLongFunction<Duration> ago) {
+        this(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, Set.of());
+    }
+
     public Retention(String clusterId, long keepFrom, Set<String> inUse, long now) {
         this(clusterId, keepFrom, inUse, now, null, Tiers.NONE, age -> now - age.toNanos());
+    }
+
+    public Retention after(Set<String> formerOwners) {
+        return new Retention(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, formerOwners);
+    }
+
+    /** Whose backups it applies to, its own cluster first. */
+    List<String> clusters() {
+        return Stream.concat(Stream.of(clusterId), predecessors.stream().sorted())
+                .toList();
     }
 }

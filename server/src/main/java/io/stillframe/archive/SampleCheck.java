@@ -1,6 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.StateHash;
+import io.stillframe.history.Branches;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a {@link Sample} with what the collection would restore, in steps. One thread at a time may use it. */
@@ -13,13 +15,16 @@ public final class SampleCheck {
     public record Verdict(@Nullable String base, boolean differs) {}
 
     private final Sample sample;
-    private final StateHash.Builder hash = new StateHash.Builder();
+    private final StateHash.Builder hash;
     private final @Nullable String base;
     private final @Nullable StateReader keys;
 
     public SampleCheck(Archive archive, String clusterId, Sample sample) {
         this.sample = sample;
         Chain chain = archive.merges().comparableChain(clusterId, sample);
+        Configuration saved = chain == null ? null : archive.configurationOf(chain);
+        hash = new StateHash.Builder(
+                saved == null ? 0 : new Branches(clusterId, saved.branches()).bornBy(sample.asOf()));
         base = chain == null ? null : chain.ids().getFirst();
         keys = chain == null ? null : new StateReader(archive, new LastingRead(archive, chain), sample.span(), 0);
     }

@@ -48,7 +48,7 @@ final class SharedReads {
     }
 
     private static boolean isCatalog(Chain chain, Section section) {
-        return chain.backups().stream().anyMatch(backup -> backup.catalog().equals(section));
+        return chain.withLent().stream().anyMatch(backup -> backup.catalog().equals(section));
     }
 
     private static FileBytes through(Cache<Part, byte @Nullable []> cache, Section section, FileBytes stored) {

@@ -43,7 +43,7 @@ final class Slicer {
 
     static List<RestoreSlice> cut(DataFiles files, Chain chain, Span span, long sliceBytes) {
         boolean mayOpenFiles =
-                chain.backups().stream().mapToLong(Manifest::files).sum() <= FILES_TO_OPEN_MAX;
+                chain.withLent().stream().mapToLong(Manifest::files).sum() <= FILES_TO_OPEN_MAX;
         return cut(files, chain, span, sliceBytes, mayOpenFiles, 0);
     }
 
@@ -52,7 +52,8 @@ final class Slicer {
      * request costs, and each slice of a longer chain has more to open, so it is larger.
      */
     static List<RestoreSlice> forReading(DataFiles files, Chain chain, Span span) {
-        return bySections(files, chain, span, READ_SLICE_BYTES * chain.backups().size());
+        return bySections(
+                files, chain, span, READ_SLICE_BYTES * chain.withLent().size());
     }
 
     /** The same with a size of the caller's. It reads only catalogs. */
@@ -66,8 +67,8 @@ final class Slicer {
         KeyHistogram histogram = new KeyHistogram(sliceBytes / CELLS_PER_SLICE);
         // Only the weights of backups that are open together come in key order.
         ObjLongConsumer<Key> scale =
-                chain.backups().size() <= ReadAheadShares.OPEN_BACKUPS ? cuts::add : histogram::add;
-        chain.backups().stream()
+                chain.withLent().size() <= ReadAheadShares.OPEN_BACKUPS ? cuts::add : histogram::add;
+        chain.withLent().stream()
                 .gather(Gatherers.windowFixed(ReadAheadShares.OPEN_BACKUPS))
                 .forEach(some -> weigh(
                         files,
@@ -97,7 +98,7 @@ final class Slicer {
         for (Manifest backup : some) {
             // One section of each small backup may add up to a slice, or the index of every one would be fetched.
             double grain =
-                    Math.max(chain.shareOf(backup) / 2, 1.0 / (chain.backups().size() + 1));
+                    Math.max(chain.shareOf(backup) / 2, 1.0 / (chain.withLent().size() + 1));
             long grainBytes = mayOpenFiles ? (long) (sliceBytes * grain) : Long.MAX_VALUE;
             int fetchBytes = Math.max(catalogBytes, (int) (DataFiles.READ_AHEAD_BYTES_MAX * chain.shareOf(backup)));
             opening.add(

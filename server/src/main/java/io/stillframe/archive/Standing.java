@@ -14,6 +14,9 @@ public enum Standing {
     /** A file of its data is noted, or has just been found, as damaged or missing. Its other keys may still be read. */
     DAMAGED_DATA,
 
+    /** It is a borrowed full, and its lender's backups of that moment are gone or unfit. */
+    LENDER_LOST,
+
     /** It is a full that was merged for a state which builds on lost writes, and which its cluster never had. */
     BUILT_ON_LOST_WRITES,
 
@@ -32,7 +35,7 @@ public enum Standing {
     /** It is complete, but {@linkplain BeyondTheLog the log lacks it}. */
     UNLISTED,
 
-    /** It was merged, and has not been {@linkplain MergeProofs compared with its cluster}. */
+    /** It is borrowed, or it was merged and has not been {@linkplain MergeProofs compared with its cluster}. */
     UNPROVED,
 
     /** None of the others. */

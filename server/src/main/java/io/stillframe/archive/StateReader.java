@@ -64,7 +64,7 @@ public final class StateReader {
     }
 
     private VersionSource open(Chain chain) {
-        int backups = chain.backups().size();
+        int backups = chain.withLent().size();
         return archive.liveKeys(
                 checksWholePieces ? archive.files().checkingWholePieces() : archive.files(),
                 chain,

@@ -61,7 +61,7 @@ public final class States {
      */
     public Chain toDrill(@Nullable Long asOf, String clusterId) {
         Chain shortest = archive.chain(asOf, clusterId);
-        for (Manifest backup : shortest.backups()) {
+        for (Manifest backup : shortest.withLent()) {
             String fault = faultOf(backup);
             if (fault != null) {
                 // Rounds may have been folded since they were chosen.
@@ -132,8 +132,9 @@ public final class States {
 
     private Optional<Long> fallBack(@Nullable String clusterId, @Nullable Long failed, Set<String> lacking) {
         View view = judge.lookingFurther(clusterId).view(Scope.ALL).knowingDamaged(lacking);
-        List<String> clusters = clusterId != null
-                ? List.of(clusterId.strip())
+        String meant = clusterId != null ? clusterId.strip() : view.heirOfAll();
+        List<String> clusters = meant != null
+                ? List.of(meant)
                 : view.contents().backups().stream()
                         .map(BackupSummary::clusterId)
                         .distinct()
@@ -158,7 +159,7 @@ public final class States {
             // Without the oldest backup there is neither a way round, nor another time to name.
             String oldest = chosen.view().contents().backups().getFirst().id();
             Optional<String> found = firstLackingFiles(
-                    chosen.chain().backups().stream()
+                    chosen.chain().withLent().stream()
                             .filter(backup -> !backup.id().equals(oldest))
                             .toList(),
                     span);
@@ -175,10 +176,10 @@ public final class States {
     }
 
     private State state(Judge.Chosen chosen, Span span, boolean acceptsIncomplete) {
-        Route route = chosen.chain().route();
-        for (int link = 0; link < route.backups().size() && !acceptsIncomplete; link++) {
-            if (chosen.view().has(route.backups().get(link), Standing.DAMAGED_DATA)) {
-                recheck(chosen, chosen.chain().backups().get(link), span);
+        List<BackupSummary> links = chosen.chain().route().withLent();
+        for (int link = 0; link < links.size() && !acceptsIncomplete; link++) {
+            if (chosen.view().has(links.get(link), Standing.DAMAGED_DATA)) {
+                recheck(chosen, chosen.chain().withLent().get(link), span);
             }
         }
         return trusted(chosen, acceptsIncomplete);

@@ -111,11 +111,13 @@ final class Verifier {
 
     /** Checks the backup, and those that a restore of it would read. */
     Verification verifyOne(BackupSummary backup) {
-        Route chain = backup.startsChain()
-                ? null
-                : inventory.wholeView().fitFor(Purpose.READING).chainTo(backup);
+        RestorableTimes timeline = backup.startsChain() && !backup.borrows()
+                ? new RestorableTimes(List.of())
+                : inventory.wholeView().fitFor(Purpose.READING);
+        Route chain = backup.startsChain() ? null : timeline.chainTo(backup);
         Set<BackupSummary> backups = new LinkedHashSet<>(chain == null ? List.of() : chain.backups());
         backups.add(backup);
+        backups.addAll(timeline.lentToAny(backups));
         read(backups);
         Verification result = result(backups, beyondTheLog.wholeView(), List.of(), List.of(), List.of());
         if (!result.backups().contains(backup.id())) {
@@ -169,7 +171,10 @@ final class Verifier {
             List<String> withoutManifest,
             List<String> ofLog) {
         RestorableTimes timeline = atEnd.fitFor(Purpose.READING);
-        read.stream().filter(backup -> !timeline.reaches(backup)).forEach(this::reportCutOff);
+        RestorableTimes backed = timeline.backed();
+        read.stream()
+                .filter(backup -> backup.borrows() ? !backed.backs(backup) : !backed.reaches(backup))
+                .forEach(this::reportCutOff);
         timeline.beforeRecovery().stream().filter(Set.copyOf(read)::contains).forEach(this::reportBeforeRecovery);
         Set<String> listed = atEnd.snapshot().ids();
         // A restore also reads those that the log lacks.
@@ -220,8 +225,11 @@ final class Verifier {
 
     private void reportCutOff(Backup backup) {
         problems.put(
-                "backup " + backup.id() + " cannot be restored: no full backup and unbroken run of the same"
-                        + " cluster's incrementals reaches its start, " + RestorableTimes.describe(backup.from()),
+                backup.borrows()
+                        ? Loans.lost(backup)
+                        : "backup " + backup.id() + " cannot be restored: no full backup and unbroken run of the same"
+                                + " cluster's incrementals reaches its start, "
+                                + RestorableTimes.describe(backup.from()),
                 backup.id());
     }
 

@@ -4,8 +4,10 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Window;
+import io.stillframe.history.Branch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,6 +66,7 @@ public final class View {
                 hidden.containsKey(id) && !contents.unreadable().contains(id);
             case UNREADABLE -> contents.unreadable().contains(id);
             case DAMAGED_DATA -> foundDamaged.contains(id) || noted().badData().contains(id);
+            case LENDER_LOST -> backup.borrows() && !fitFor(Purpose.INHERITING).backs(backup);
             case BUILT_ON_LOST_WRITES -> lostWrites().merged().contains(id);
             case OTHER_KEY -> !keys.opens(backup);
             case MAY_LACK_KEYS -> incomplete().mayLackKeys(backup);
@@ -106,7 +109,11 @@ public final class View {
 
     /** What an operator should know or mend. */
     public List<String> warnings() {
-        return Stream.of(Stream.ofNullable(contents.damagedLog()), damaged().values().stream(), keyWarnings())
+        return Stream.of(
+                        Stream.ofNullable(contents.damagedLog()),
+                        damaged().values().stream(),
+                        loanWarnings(),
+                        keyWarnings())
                 .flatMap(warnings -> warnings)
                 .toList();
     }
@@ -131,13 +138,27 @@ public final class View {
     }
 
     RestorableTimes fitFor(Purpose purpose) {
-        return new RestorableTimes(Stream.concat(contents.backups().stream(), hidden.values().stream())
-                .filter(backup -> isFit(backup, purpose))
+        RestorableTimes fit = new RestorableTimes(Stream.concat(contents.backups().stream(), hidden.values().stream())
+                .filter(backup -> isFitItself(backup, purpose))
                 .toList());
+        return purpose.barred().contains(Standing.LENDER_LOST) ? fit.backed() : fit;
     }
 
     boolean isFit(BackupSummary backup, Purpose purpose) {
-        return purpose.barred().stream().noneMatch(standing -> has(backup, standing));
+        return isFitItself(backup, purpose)
+                && (!backup.borrows()
+                        || !purpose.barred().contains(Standing.LENDER_LOST)
+                        || fitFor(purpose).backs(backup));
+    }
+
+    /** The route with its lenders' routes, which are chosen as for a restore. */
+    Route completed(Route route) {
+        Route whole = route.completedBy(this::lentTo);
+        if (whole == null) {
+            throw ArchiveException.refused(
+                    "backup " + route.ids().getFirst() + " rests on over " + Route.LOANS_MAX + " borrowed fulls");
+        }
+        return whole;
     }
 
     /**
@@ -165,7 +186,36 @@ public final class View {
 
     /** The same by the manifests alone. */
     Route shortest(@Nullable Long asOf, @Nullable String clusterId, boolean quick) {
-        return contents.chain(asOf, clusterId, keys, mayBeLater(quick), chain -> adviceUpTo(chain.asOf(), chain));
+        return contents.chain(
+                asOf,
+                asOf == null && clusterId == null ? heirOfAll() : clusterId,
+                keys,
+                mayBeLater(quick),
+                chain -> adviceUpTo(chain.asOf(), chain));
+    }
+
+    /** The owner, if the other clusters' backups are all of its past. Null if there is only one cluster, or a doubt. */
+    @Nullable
+    String heirOfAll() {
+        Identity identity = snapshot.entry().identity();
+        Set<String> clusters = new RestorableTimes(contents.backups()).clusterIds();
+        return identity != null
+                        && clusters.size() > 1
+                        && clusters.contains(identity.cluster())
+                        && clusters.stream().allMatch(new Descent(this, identity.cluster())::follows)
+                ? identity.cluster()
+                : null;
+    }
+
+    /** The ledger of history in the cluster's newest backup that has a configuration. Empty if the keys do not open that. */
+    List<Branch> branchesOf(String clusterId) {
+        return contents.backups().reversed().stream()
+                .filter(backup -> backup.clusterId().equals(clusterId) && backup.hasConfiguration())
+                .findFirst()
+                .filter(keys::opens)
+                .map(backup -> Configuration.in(inventory.manifests().open(backup), keys.keyOf(backup)))
+                .map(Configuration::branches)
+                .orElse(List.of());
     }
 
     /** The furthest that the backups lead from this full, without leading on from lost writes. */
@@ -272,6 +322,21 @@ public final class View {
         return Set.copyOf(snapshot.entry().leaving());
     }
 
+    private boolean isFitItself(BackupSummary backup, Purpose purpose) {
+        return purpose.barred().stream()
+                .noneMatch(standing -> standing != Standing.LENDER_LOST && has(backup, standing));
+    }
+
+    private Route lentTo(BackupSummary borrowed) {
+        try {
+            return route(
+                    Purpose.RESTORING, borrowed.loan().asOf(), borrowed.loan().lender(), true);
+        } catch (ArchiveException refusal) {
+            throw new ArchiveException(
+                    Loans.describe(borrowed) + ", but " + refusal.getMessage(), refusal.isRetryable(), refusal);
+        }
+    }
+
     private boolean wasEverSo(Route route) {
         return !lostWrites().spoil(route.ids());
     }
@@ -306,6 +371,12 @@ public final class View {
         } catch (ArchiveException unreadable) {
             return List.of();
         }
+    }
+
+    private Stream<String> loanWarnings() {
+        return contents.backups().stream()
+                .filter(backup -> has(backup, Standing.LENDER_LOST))
+                .map(Loans::lost);
     }
 
     private Stream<String> keyWarnings() {

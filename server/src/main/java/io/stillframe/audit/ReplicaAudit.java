@@ -3,11 +3,13 @@ package io.stillframe.audit;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.archive.Sample;
 import io.stillframe.archive.format.StateHash;
 import io.stillframe.audit.Mismatches.Mismatch;
 import io.stillframe.environment.Environment;
 import io.stillframe.governor.Flow;
+import io.stillframe.history.Branches;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Setting;
 import io.stillframe.net.Connection.Role;
@@ -67,7 +69,11 @@ public final class ReplicaAudit implements AutoCloseable {
 
     record LookAt(Key key) implements Call<Call.Ok> {}
 
-    record HashSpan(Span span, long asOf) implements Call<StateHash> {}
+    /** Only a sample has a {@code bornAt}, so the walk compares every timestamp. */
+    record HashSpan(
+            Span span,
+            long asOf,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long bornAt) implements Call<StateHash> {}
 
     record DiscardReplica(long rangeId) implements Call<Call.Ok> {}
 
@@ -115,7 +121,8 @@ public final class ReplicaAudit implements AutoCloseable {
         DamageRepair.start(cluster, ranges, setAside);
         DifferingReplicas.start(cluster, ranges, exposure);
         random = environment.newRandom();
-        cluster.handle(HashSpan.class, Role.NODE, call -> hasher.whole(call.span(), call.asOf(), PAGE_BYTES));
+        cluster.handle(
+                HashSpan.class, Role.NODE, call -> hasher.whole(call.span(), call.asOf(), call.bornAt(), PAGE_BYTES));
         cluster.handle(DiscardReplica.class, Role.NODE, call -> {
             ranges.discardData(call.rangeId());
             return completedFuture(new Call.Ok());
@@ -254,11 +261,11 @@ public final class ReplicaAudit implements AutoCloseable {
 
     /** Has the voters hash the start of the span. Those that do not answer are left out. */
     private CompletableFuture<ComparedPage> compare(RangeDescriptor range, Span span, long asOf, int pageBytes) {
-        return hasher.firstPart(span, asOf, pageBytes).thenCompose(own -> {
+        return hasher.firstPart(span, asOf, 0, pageBytes).thenCompose(own -> {
             Map<Integer, StateHash> hashes = new TreeMap<>(Map.of(cluster.nodeId(), own.hash()));
             return Futures.all(range.voters().stream()
                             .filter(voter -> voter != cluster.nodeId())
-                            .map(voter -> cluster.call(voter, new HashSpan(own.span(), asOf), TIMEOUT)
+                            .map(voter -> cluster.call(voter, new HashSpan(own.span(), asOf, 0), TIMEOUT)
                                     .thenAccept(hash -> hashes.put(voter, hash))
                                     .exceptionally(_ -> null))
                             .toList())
@@ -271,14 +278,15 @@ public final class ReplicaAudit implements AutoCloseable {
      * late answer differs, the walk goes there next.
      */
     private CompletableFuture<ComparedPage> compareWithMajority(RangeDescriptor range, Span span, long asOf) {
-        return hasher.firstPart(span, asOf, PAGE_BYTES).thenCompose(own -> {
+        long bornAt = new Branches(cluster.clusterId(), cluster.settings().branches()).bornBy(asOf);
+        return hasher.firstPart(span, asOf, bornAt, PAGE_BYTES).thenCompose(own -> {
             Map<Integer, StateHash> hashes = new TreeMap<>(Map.of(cluster.nodeId(), own.hash()));
             Supplier<ComparedPage> soFar =
                     () -> new ComparedPage(range, own.span(), asOf, new TreeMap<>(hashes), own.scannedBytes());
             CompletableFuture<Boolean> agreed = new CompletableFuture<>();
             CompletableFuture<?> all = Futures.all(range.voters().stream()
                     .filter(voter -> voter != cluster.nodeId() && behind.add(voter))
-                    .map(voter -> cluster.call(voter, new HashSpan(own.span(), asOf), TIMEOUT)
+                    .map(voter -> cluster.call(voter, new HashSpan(own.span(), asOf, bornAt), TIMEOUT)
                             .thenAccept(hash -> {
                                 hashes.put(voter, hash);
                                 wanted = agreed.isDone() && !hash.equals(own.hash()) ? span.start() : wanted;

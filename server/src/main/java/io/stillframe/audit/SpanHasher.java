@@ -39,13 +39,14 @@ public final class SpanHasher {
         this.data = data;
     }
 
-    /** Hashes the start of the span: about as much as one page holds, and at least one key. */
-    CompletableFuture<Hashed> firstPart(Span span, long asOf, int pageBytes) {
-        return onceSealed(span, asOf, () -> read(span, asOf, pageBytes, true));
+    /** Hashes the start of the span: about as much as one page holds, and at least one key. For {@code bornAt}, see {@link StateHash.Builder}. */
+    CompletableFuture<Hashed> firstPart(Span span, long asOf, long bornAt, int pageBytes) {
+        return onceSealed(span, asOf, () -> read(span, asOf, bornAt, pageBytes, true));
     }
 
-    CompletableFuture<StateHash> whole(Span span, long asOf, int pageBytes) {
-        return onceSealed(span, asOf, () -> read(span, asOf, pageBytes, false)).thenApply(Hashed::hash);
+    CompletableFuture<StateHash> whole(Span span, long asOf, long bornAt, int pageBytes) {
+        return onceSealed(span, asOf, () -> read(span, asOf, bornAt, pageBytes, false))
+                .thenApply(Hashed::hash);
     }
 
     /** Replicas discard a cancelled restore's rows at different moments, which is no difference between them. */
@@ -65,9 +66,9 @@ public final class SpanHasher {
         return Futures.on(loop, hashed).whenComplete((_, _) -> waiting--);
     }
 
-    private Hashed read(Span span, long asOf, int pageBytes, boolean firstPartOnly) {
+    private Hashed read(Span span, long asOf, long bornAt, int pageBytes, boolean firstPartOnly) {
         PageLimits limits = new PageLimits(pageBytes, PAGE_VERSIONS_MAX);
-        StateHash.Builder hash = new StateHash.Builder();
+        StateHash.Builder hash = new StateHash.Builder(bornAt);
         long scannedBytes = 0;
         Span part = span;
         for (Cursor cursor = Cursor.at(span.start()); cursor != null && part.contains(cursor.key()); ) {

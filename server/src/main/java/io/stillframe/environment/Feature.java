@@ -20,6 +20,9 @@ public enum Feature {
     TRANSACTION_NOTES(Release.V0_8_0, "refusing a Redis transaction that a broken connection has cut"),
 
     SWITCHOVER(Release.V0_8_0, "a switchover, or closing a cluster"),
+
+    BORROWED_FULLS(Release.V0_8_0, "a full that borrows a former cluster's backups"),
+
     DRILLS(Release.V0_8_0, "a drill of a sample, or on a schedule"),
 
     REJOINING(Release.V0_8_0, "making a former source a standby without a copy"),

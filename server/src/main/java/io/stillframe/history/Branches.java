@@ -48,14 +48,26 @@ public record Branches(String cluster, List<Branch> all) {
 
     /** The last by that time. */
     public Optional<Birth> birthBy(long timestamp) {
-        return own().filter(branch -> branch.cause() == Cause.RESTORE && branch.openedAt() <= timestamp)
-                .reduce((_, later) -> later)
+        return lastRestoreBy(timestamp)
                 .flatMap(born ->
                         parentOf(born).map(parent -> new Birth(parent.cluster(), born.forkedAt(), born.openedAt())));
     }
 
+    /** The time of the last birth by then, or 0. */
+    public long bornBy(long timestamp) {
+        return lastRestoreBy(timestamp).map(Branch::openedAt).orElse(0L);
+    }
+
     public boolean hasRepairBy(long timestamp) {
         return own().anyMatch(branch -> branch.cause() == Cause.REPAIR && branch.openedAt() <= timestamp);
+    }
+
+    /** The present branch, and those whose states it continues, newest first and as far as they are remembered. */
+    public List<Branch> ancestry() {
+        return Stream.iterate(Optional.of(current()), Optional::isPresent, branch -> branch.flatMap(this::continuedBy))
+                .limit(all.size())
+                .map(Optional::orElseThrow)
+                .toList();
     }
 
     /** The other clusters that this one has forked from. */
@@ -146,6 +158,18 @@ public record Branches(String cluster, List<Branch> all) {
                 .max()
                 .orElse(0);
         return new Tags(current().tag(), ownBefore, doubtFrom, doubtFrom == 0 ? 0 : doubtFrom + DOUBT.toNanos());
+    }
+
+    private Optional<Branch> lastRestoreBy(long timestamp) {
+        return own().filter(branch -> branch.cause() == Cause.RESTORE && branch.openedAt() <= timestamp)
+                .reduce((_, later) -> later);
+    }
+
+    /** The parent of a partial restore gave only some keys. */
+    private Optional<Branch> continuedBy(Branch child) {
+        return child.cause() == Cause.PARTIAL_RESTORE
+                ? of(child.cluster()).takeWhile(branch -> !branch.equals(child)).reduce((_, later) -> later)
+                : parentOf(child);
     }
 
     private Optional<Branch> parentOf(Branch child) {

@@ -2,6 +2,7 @@ package io.stillframe.archive.format;
 
 import io.stillframe.archive.destination.Layout;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,16 @@ public sealed interface Backup permits Manifest, BackupSummary {
 
     default boolean startsChain() {
         return kind() != Kind.INCREMENTAL;
+    }
+
+    /** Whether it is a {@linkplain BorrowedId borrowed full}. */
+    default boolean borrows() {
+        return startsChain() && BorrowedId.isBorrowed(id());
+    }
+
+    /** Only of one that {@link #borrows}. */
+    default BorrowedId loan() {
+        return Objects.requireNonNull(BorrowedId.parse(id()));
     }
 
     /** Whether it has a later state than a backup of which only the id is known. Its own id is no proof, after --as-of. */

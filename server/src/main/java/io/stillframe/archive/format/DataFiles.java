@@ -77,6 +77,10 @@ public final class DataFiles {
         fetcher = shared.fetcher;
     }
 
+    public Keyring keys() {
+        return keys;
+    }
+
     public long bytesRead() {
         return bytesRead.get();
     }

@@ -23,6 +23,12 @@ public final class Holds {
     /** Of the files that pin backups. Version 0.7.1 takes them for holds that it cannot read, and so deletes nothing. */
     public static final String PIN_SUFFIX = ".pin" + SUFFIX;
 
+    /** The same for the file that goes with each borrowed full. */
+    private static final String LOAN_SUFFIX = ".loan" + SUFFIX;
+
+    /** Above that of a reader's hold. */
+    private record LoanSign(int format, String id) {}
+
     /** Keeps what a restore of the cluster's backups to {@code from} or later needs. */
     public record Hold(
             int format,
@@ -46,6 +52,20 @@ public final class Holds {
         destination.delete(List.of(nameOf(reader)));
     }
 
+    /** Keeps version 0.7.1, which knows nothing of what a borrowed full needs, from deleting anything. It does nothing for other backups. */
+    public void signLoan(Backup backup) {
+        if (backup.borrows()) {
+            destination.putIfAbsent(
+                    loanSignOf(backup.id()),
+                    CheckedJson.encode(new LoanSign(FORMAT + 1, backup.id())),
+                    Layout.IDENTITY);
+        }
+    }
+
+    public static String loanSignOf(String backupId) {
+        return Layout.HOLDS + "/" + backupId + LOAN_SUFFIX;
+    }
+
     /** Ends the reader's hold, if it has one, without the right to delete. */
     public void expire(String reader) {
         Hold hold = CheckedJson.read(destination, nameOf(reader), FORMAT, Hold.class);
@@ -63,7 +83,7 @@ public final class Holds {
 
     public List<Hold> live(long now) {
         return destination.list(Layout.HOLDS).stream()
-                .filter(name -> name.endsWith(SUFFIX) && !name.endsWith(PIN_SUFFIX))
+                .filter(name -> name.endsWith(SUFFIX) && !name.endsWith(PIN_SUFFIX) && !name.endsWith(LOAN_SUFFIX))
                 .map(name -> Layout.HOLDS + "/" + name)
                 .map(name -> Downloads.present(name, () -> CheckedJson.read(destination, name, FORMAT, Hold.class)))
                 .filter(Objects::nonNull)

@@ -37,9 +37,12 @@ public record Manifest(
     /** It counts only if the collection's log lists it. An earlier release would not ask, and so must refuse it. */
     public static final int FORMAT_IN_LOG = 3;
 
+    /** An earlier release would restore it as an empty cluster. */
+    public static final int FORMAT_BORROWED = 4;
+
     public Manifest inLog() {
         return new Manifest(
-                FORMAT_IN_LOG,
+                borrows() ? FORMAT_BORROWED : FORMAT_IN_LOG,
                 id,
                 clusterId,
                 kind,

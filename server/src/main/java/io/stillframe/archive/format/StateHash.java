@@ -12,11 +12,21 @@ public record StateHash(Fingerprint contents, long timestampSum) {
     /** One thread at a time may use it. */
     public static final class Builder {
         private final Fingerprint.Builder contents = new Fingerprint.Builder();
+        private final long bornAt;
         private long timestampSum;
+
+        public Builder() {
+            this(0);
+        }
+
+        /** Earlier timestamps count as that one. A cluster's restored rows have their own, and those of its borrowed full have its birth. */
+        public Builder(long bornAt) {
+            this.bornAt = bornAt;
+        }
 
         public void add(Version version) {
             contents.add(version);
-            timestampSum += version.timestamp();
+            timestampSum += Math.max(bornAt, version.timestamp());
         }
 
         public StateHash build() {

@@ -205,11 +205,17 @@ public final class ScheduleCalls {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             CopyInfo copy,
 
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Borrowed borrowed,
+
             List<String> warnings) {
         public ScheduleInfo {
             warnings = Objects.requireNonNullElse(warnings, List.of());
         }
     }
+
+    /** The schedule's newest full is borrowed, so a restore also reads this cluster's backups up to that time. */
+    public record Borrowed(String cluster, @Timestamp long asOf) {}
 
     /**
      * A schedule's second collection.

@@ -117,10 +117,21 @@ record BackupProcedure(
                 schedules.keptFrom(schedule),
                 ledger.breaks().wholeSince(Long.MAX_VALUE) <= recoveredAt ? recoveredAt : 0,
                 chains.snapshotFor(location));
+        Optional<Borrowing> borrowing = job.kind() == JobKind.INCREMENTAL && location.takeOver()
+                ? Borrowing.prepare(term, ledger, inheritance.own())
+                : Optional.empty();
         boolean waitedEnough = run.outage().hasLasted(MANIFESTS_PATIENCE);
         return term.archives()
                 .call(location, archive -> {
                     try {
+                        if (borrowing.isPresent()
+                                && archive.contents()
+                                                .newestAsOf(
+                                                        borrowing.get().birth().source())
+                                        > 0) {
+                            claim.makeOn(archive);
+                            borrowing.get().makeOn(archive);
+                        }
                         if (job.kind() == JobKind.INCREMENTAL && schedule == Order.BY_OPERATOR) {
                             requireSoundFull(archive, oldest);
                         }

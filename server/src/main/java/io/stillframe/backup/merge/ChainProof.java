@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.MergeProofs;
 import io.stillframe.archive.Sample;
 import io.stillframe.archive.SampleCheck;
+import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.audit.SpanSet;
 import io.stillframe.backup.drill.Culprit;
@@ -296,8 +297,11 @@ public final class ChainProof {
     private void follow(MergeProofs.Lineage lineage) {
         Pass pass = ledger.pass();
         String newest = lineage.ids().getFirst();
-        // Pruning waits for the new full's proof, and nothing for that of one which is trusted already.
-        if (pass != null && pass.line().getFirst().equals(lineage.trusted())) {
+        // Pruning waits for the new full's proof, and nothing for that of one which is trusted already, or borrowed.
+        if (pass != null
+                && (pass.line().getFirst().equals(lineage.trusted())
+                        || (BorrowedId.isBorrowed(pass.line().getFirst())
+                                && lineage.ids().contains(pass.line().getFirst())))) {
             begin(newest, pass.provedAt());
             return;
         }

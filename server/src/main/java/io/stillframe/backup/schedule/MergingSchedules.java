@@ -164,6 +164,7 @@ final class MergingSchedules {
                     changes);
             proof.lookSoon();
             pruning.request(schedule.id());
+            store.doubt(schedule.id());
         } else if (job.state() == JobState.CANCELLED) {
             store.put(
                     schedule.withMissed(JobKind.FULL, "job " + job.id() + " (merge) was cancelled", term.time()),

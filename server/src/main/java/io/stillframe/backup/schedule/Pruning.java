@@ -17,6 +17,7 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.continuous.OpeningIds;
 import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.BackupPlan;
+import io.stillframe.backup.jobs.Borrowing;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Phase;
@@ -154,6 +155,10 @@ final class Pruning {
         Evidence evidence = reading.evidence();
         String beingProved = store.proofsOf(schedule.id()).beingProved();
         boolean prunes = schedule.keepNanos() > 0 && !schedule.paused() && !store.isUnconfirmed(schedule.id());
+        // The former owners' backups were made under this schedule's retention, unless it is a later one.
+        boolean inherited = Borrowing.birthOf(term)
+                .filter(birth -> schedule.createdAt() < birth.at())
+                .isPresent();
         Tiers tiers = schedule.policy().tiers();
         RunningTime ages = term.runningTime();
         long neededNanos = schedule.keepNanos() == 0
@@ -166,7 +171,8 @@ final class Pruning {
             if (prunes) {
                 long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
                 Retention retention = new Retention(
-                        clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved, tiers, ages::ago);
+                                clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved, tiers, ages::ago)
+                        .after(inherited ? archive.deletions().predecessorsOf(clusterId) : Set.of());
                 prune(schedule, archive, retention, evidence, calledOff);
                 surplus = archive.deletions()
                         .surplus(retention, keepAsked - Math.max(SURPLUS_GRACE.toNanos(), schedule.keepNanos() / 4));

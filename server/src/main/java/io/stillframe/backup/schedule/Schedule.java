@@ -279,6 +279,12 @@ record Schedule(
                 storedPolicy);
     }
 
+    /** Goes on from a borrowed full. A real one is due at once, and so is an incremental unless rounds do its work. */
+    Schedule borrowingAt(long bornAt, long now) {
+        Series incrementals = incremental == null ? null : continuous ? incremental.after(now) : incremental.dueAt(now);
+        return withOrders(location, full.dueAt(now), incrementals, paused).withProgress(bornAt, true, bornAt, now);
+    }
+
     Schedule withPaused(boolean pause) {
         return withOrders(location, full, incremental, pause);
     }

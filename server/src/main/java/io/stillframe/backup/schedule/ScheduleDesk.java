@@ -46,9 +46,17 @@ final class ScheduleDesk {
     private final ScheduleView view;
     private final Alterations alterations;
     private final Copies copies;
+    private final BorrowedFulls borrowed;
 
-    ScheduleDesk(Term term, ScheduleStore store, ScheduleView view, Alterations alterations, Copies copies) {
+    ScheduleDesk(
+            Term term,
+            ScheduleStore store,
+            ScheduleView view,
+            Alterations alterations,
+            Copies copies,
+            BorrowedFulls borrowed) {
         this.copies = copies;
+        this.borrowed = borrowed;
         this.alterations = alterations;
         this.term = term;
         this.store = store;
@@ -85,17 +93,19 @@ final class ScheduleDesk {
         return requireNoRival(call, location)
                 .thenCompose(_ -> claim(location, call.takeOver(), call.force()))
                 .thenCompose(claimed -> beginCopy(claimed, call.options()).thenApply(_ -> claimed))
-                .thenApply(claimed -> {
-                    Schedule schedule = madeEarlier(call, claimed);
-                    if (schedule == null) {
-                        Changes changes = store.noteReplaced(term.leader().changes());
-                        schedule = Schedule.starting(
-                                store.nextId(changes), call.requestId(), askedAt, claimed, call.options());
-                        store.put(schedule, changes).commit();
-                        store.doubt(schedule.id());
-                    }
-                    return view.describe(schedule);
-                });
+                .thenCompose(
+                        claimed -> borrowed.borrow(claimed, 0).thenApply(loan -> add(call, askedAt, claimed, loan)));
+    }
+
+    private ScheduleInfo add(AddSchedule call, long askedAt, Location claimed, BorrowedFulls.Outcome loan) {
+        Schedule schedule = madeEarlier(call, claimed);
+        if (schedule == null) {
+            Changes changes = store.noteReplaced(term.leader().changes());
+            schedule = Schedule.starting(store.nextId(changes), call.requestId(), askedAt, claimed, call.options());
+            borrowed.put(schedule, loan, changes).commit();
+            store.doubt(schedule.id());
+        }
+        return view.describe(find(schedule.id()));
     }
 
     /** Before a take-over, which would end the copying to a place that the schedule is then refused. */
@@ -273,11 +283,14 @@ final class ScheduleDesk {
                             throw alreadyScheduled(other);
                         }
                     }
-                    store.move(find(schedule.id()).withPaused(false), claimed);
-                    store.noteReplaced(
-                                    store.confirm(schedule.id(), term.leader().changes()))
-                            .commit();
-                    return completedFuture(view.describe(find(schedule.id())));
+                    return borrowed.borrow(claimed, schedule.lastSuccess()).thenApply(loan -> {
+                        Changes changes = store.noteReplaced(
+                                store.confirm(schedule.id(), term.leader().changes()));
+                        borrowed.put(find(schedule.id()).withPaused(false).withLocation(claimed), loan, changes)
+                                .commit();
+                        store.doubt(schedule.id());
+                        return view.describe(find(schedule.id()));
+                    });
                 });
     }
 

@@ -21,6 +21,7 @@ final class ScheduleView {
     private final ContinuousSchedules continuous;
     private final MergingSchedules merging;
     private final Surveys surveys;
+    private final BorrowedFulls borrowed;
     private final Lapses lapses;
     private final Copies copies;
     private final ScheduledDrills drills;
@@ -34,7 +35,9 @@ final class ScheduleView {
             Pruning pruning,
             ContinuousSchedules continuous,
             MergingSchedules merging,
-            Surveys surveys) {
+            Surveys surveys,
+            BorrowedFulls borrowed) {
+        this.borrowed = borrowed;
         this.surveys = surveys;
         this.merging = merging;
         this.continuous = continuous;
@@ -73,6 +76,7 @@ final class ScheduleView {
                 surveys.keyId(schedule),
                 schedule.options(),
                 copies.describe(schedule),
+                borrowed.describe(schedule),
                 warnings(schedule));
     }
 
@@ -116,6 +120,7 @@ final class ScheduleView {
             warnings.add(schedule + " missed a backup: " + schedule.missed());
         }
         surveys.warning(schedule).ifPresent(warnings::add);
+        borrowed.warning(schedule).ifPresent(warnings::add);
         warnings.addAll(continuous.warnings(schedule));
         warnings.addAll(merging.warnings(schedule));
         warnings.addAll(copies.warnings(schedule));

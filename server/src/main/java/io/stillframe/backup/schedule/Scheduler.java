@@ -40,6 +40,7 @@ public final class Scheduler {
     private final ContinuousSchedules continuous;
     private final HeldHistory held;
     private final Surveys surveys;
+    private final BorrowedFulls borrowed;
     private final MergingSchedules merging;
 
     /** The schedules whose next runs this term has checked. */
@@ -52,7 +53,8 @@ public final class Scheduler {
         this.store = store;
         this.continuous = new ContinuousSchedules(term, coordinator, store, crews);
         this.held = new HeldHistory(term, coordinator.times(), store, continuous);
-        this.surveys = new Surveys(term, coordinator, store, held, continuous);
+        this.borrowed = new BorrowedFulls(term, coordinator, store);
+        this.surveys = new Surveys(term, coordinator, store, held, continuous, borrowed);
         this.pruning = new Pruning(term, coordinator, store, crews);
         this.merging = new MergingSchedules(term, coordinator, store, crews, merger, pruning);
     }
@@ -76,7 +78,8 @@ public final class Scheduler {
                 scheduler.pruning,
                 scheduler.continuous,
                 scheduler.merging,
-                scheduler.surveys);
+                scheduler.surveys,
+                scheduler.borrowed);
         store.all().forEach(schedule -> store.doubt(schedule.id()));
         // The last coordinator may have been in the middle of it.
         store.all().stream()
@@ -99,7 +102,7 @@ public final class Scheduler {
         term.leader().addWarnings(view::warnings);
         Alterations alterations = new Alterations(
                 term, store, scheduler.held, scheduler.continuous, scheduler.merging, scheduler.pruning, lapses);
-        new ScheduleDesk(term, store, view, alterations, copies).open();
+        new ScheduleDesk(term, store, view, alterations, copies, scheduler.borrowed).open();
         Succession.start(term, scheduler::collectionsInUse);
         return new SchedulesInRepair(coordinator, store, scheduler.continuous);
     }

@@ -8,9 +8,11 @@ import io.stillframe.archive.KeyChange;
 import io.stillframe.archive.ManifestScrub;
 import io.stillframe.archive.Period;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.jobs.Borrowing;
 import io.stillframe.backup.jobs.ChainsAfterRepair;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Order;
@@ -46,21 +48,32 @@ final class Surveys {
     /** Has no cover if the location must change first, or the schedule has no chain to keep. */
     private record Findings(Location location, @Nullable Cover cover, long newestSound, ManifestScrub scrub) {}
 
+    private record Recovery(Optional<BorrowedId> loan, boolean lacksFirstMoment) {}
+
     private final Term term;
     private final Coordinator coordinator;
     private final ScheduleStore store;
     private final HeldHistory held;
     private final ContinuousSchedules continuous;
+    private final BorrowedFulls borrowed;
     private final Set<Long> running = new HashSet<>();
     private final Set<Long> withLoss = new HashSet<>();
     private final Set<Long> checkedForLostWrites = new HashSet<>();
     private final Set<Long> askedForFull = new HashSet<>();
+    private final Map<Long, Boolean> lacksRecovery = new HashMap<>();
     private final Map<Long, Boolean> onDamage = new HashMap<>();
     private final Map<Long, Period> gaps = new HashMap<>();
     private final Map<Long, String> keyIds = new HashMap<>();
     private final Map<Long, ManifestScrub> scrubs = new HashMap<>();
 
-    Surveys(Term term, Coordinator coordinator, ScheduleStore store, HeldHistory held, ContinuousSchedules continuous) {
+    Surveys(
+            Term term,
+            Coordinator coordinator,
+            ScheduleStore store,
+            HeldHistory held,
+            ContinuousSchedules continuous,
+            BorrowedFulls borrowed) {
+        this.borrowed = borrowed;
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;
@@ -95,6 +108,7 @@ final class Surveys {
         long keptFrom = store.keptFrom(id);
         ManifestScrub last = scrubs.computeIfAbsent(id, _ -> new ManifestScrub(anyTimeOf(schedule), List.of()));
         ChainsAfterRepair.Snapshot lost = coordinator.chains().snapshotFor(schedule.location());
+        lookAtRecovery(schedule);
         if (!lost.windows().isEmpty() && checkedForLostWrites.add(id)) {
             term.archives()
                     .call(
@@ -119,6 +133,28 @@ final class Surveys {
                     return Futures.delay(term.cluster().loop(), RETRY_PAUSE).thenAccept(_ -> {});
                 })
                 .whenComplete((_, _) -> running.remove(id));
+    }
+
+    /** Whether the newest full is borrowed, and whether the cluster's first moment is saved. */
+    private void lookAtRecovery(Schedule schedule) {
+        long opened = coordinator.ledger().breaks().recoveredAt();
+        if (opened == 0 && Borrowing.birthOf(term).isEmpty()) {
+            return;
+        }
+        String clusterId = term.cluster().clusterId();
+        term.archives()
+                .call(
+                        schedule.location(),
+                        archive -> new Recovery(
+                                archive.loans().newestOf(clusterId),
+                                opened > 0 && !archive.coverage().covers(clusterId, opened)))
+                .thenAccept(found -> {
+                    Schedule present = store.find(schedule.id());
+                    if (present != null && present.lastSuccess() == schedule.lastSuccess()) {
+                        borrowed.note(schedule, found.loan());
+                        lacksRecovery.put(schedule.id(), found.lacksFirstMoment());
+                    }
+                });
     }
 
     /** That of the key which opens the collection, once it has been read. */
@@ -149,7 +185,7 @@ final class Surveys {
         long opened = schedule.createdAt() == 0 && schedule.incremental() != null
                 ? coordinator.ledger().breaks().recoveredAt()
                 : 0;
-        if (opened == 0) {
+        if (opened == 0 || !lacksRecovery.getOrDefault(schedule.id(), false)) {
             return Optional.empty();
         }
         return coordinator.all().stream()

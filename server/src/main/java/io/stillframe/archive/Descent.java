@@ -1,0 +1,59 @@
+package io.stillframe.archive;
+
+import io.stillframe.history.Birth;
+import io.stillframe.history.Branch;
+import io.stillframe.history.Branches;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** How a cluster's history comes from those of a collection's other clusters, by the ledgers in their newest backups. */
+final class Descent {
+    private final View view;
+    private final String clusterId;
+
+    /** Newest first. */
+    private final List<Branch> ancestry;
+
+    Descent(View view, String clusterId) {
+        this.view = view;
+        this.clusterId = clusterId;
+        ancestry = new Branches(clusterId, view.branchesOf(clusterId)).ancestry();
+    }
+
+    Set<String> predecessors() {
+        return ancestry.stream()
+                .map(Branch::cluster)
+                .filter(other -> !other.equals(clusterId))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /**
+     * Whether it comes from the very branch that the other cluster last saved. An earlier one would not do: after a
+     * failover there and back, the other's newest backups may be later than all of this one's.
+     */
+    boolean follows(String other) {
+        if (other.equals(clusterId)) {
+            return true;
+        }
+        String last = new Branches(other, view.branchesOf(other)).current().id();
+        return ancestry.stream().anyMatch(branch -> branch.id().equals(last));
+    }
+
+    /** Where this history leaves the branch that the other cluster was on at that time. Empty if it does not come from that. */
+    Optional<Follower.Handover> handoverFrom(String other, long time) {
+        for (int index = 0; index < ancestry.size(); index++) {
+            Branch branch = ancestry.get(index);
+            if (branch.cluster().equals(other) && branch.openedAt() <= time) {
+                Branch child = index == 0 ? null : ancestry.get(index - 1);
+                return Optional.ofNullable(child)
+                        .filter(next -> next.cause() == Branch.Cause.RESTORE)
+                        .map(next -> new Follower.Handover(
+                                next.cluster(), new Birth(other, next.forkedAt(), next.openedAt())));
+            }
+        }
+        return Optional.empty();
+    }
+}

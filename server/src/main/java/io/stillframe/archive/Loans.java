@@ -1,0 +1,105 @@
+package io.stillframe.archive;
+
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Backup;
+import io.stillframe.archive.format.BackupRejected;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.BorrowedId;
+import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.format.Positions;
+import io.stillframe.history.Birth;
+import io.stillframe.protocol.Span;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Makes {@linkplain BorrowedId borrowed fulls}, and keeps what they need. One is listed only by an entry of the log that follows
+ * a reading in which its lender's moment can be restored, and so is any deletion. See journal/borrowed-full.md.
+ */
+public final class Loans {
+    private final Archive archive;
+
+    Loans(Archive archive) {
+        this.archive = archive;
+    }
+
+    /**
+     * Gives the owner a full as of its birth, without reading or writing a key. It may be repeated. It refuses if the former
+     * cluster's backups do not surely give that state.
+     *
+     * @return false if there is no call for one: the former cluster has no backups here, or this one has its own since
+     */
+    public boolean borrow(String clusterId, Birth birth, Configuration configuration, RandomGenerator random) {
+        String id = BorrowedId.of(birth).toString();
+        View view = archive.view();
+        if (view.dependable().all().stream().anyMatch(backup -> backup.id().equals(id))) {
+            return true;
+        }
+        if (view.contents().newestAsOf(birth.source()) == 0 || view.contents().newestAsOf(clusterId) >= birth.at()) {
+            return false;
+        }
+        Chain lent = archive.states()
+                .toRead(birth.asOf(), birth.source(), Span.ALL, false)
+                .chain();
+        if (lent.withLent().stream().filter(Backup::borrows).count() >= Route.LOANS_MAX) {
+            throw ArchiveException.refused("that state rests on " + Route.LOANS_MAX + " borrowed fulls already");
+        }
+        archive.marks().markInExisting(clusterId, id, random);
+        archive.publishInChain(
+                new BackupSpec(id, clusterId, Kind.FULL, 0, birth.at(), List.of(), configuration.withSoundPast(true)),
+                List.of(),
+                List.of(new Piece(Positions.EDGE, Positions.EDGE, null)),
+                random);
+        return true;
+    }
+
+    /** The cluster's newest full, if that is borrowed. */
+    public Optional<BorrowedId> newestOf(String clusterId) {
+        return archive.inventory().snapshot(archive.chainsFrom(clusterId, Long.MAX_VALUE)).backups().reversed().stream()
+                .filter(full -> full.startsChain() && full.clusterId().equals(clusterId))
+                .findFirst()
+                .filter(Backup::borrows)
+                .map(Backup::loan);
+    }
+
+    /** Rejects a borrowed full that is to be entered after this view of all backups. */
+    static void requireBacked(View view, BorrowedId loan, boolean encrypted) {
+        if (!view.fitFor(Purpose.VOUCHING).coversPartOf(loan.lender(), encrypted, loan.asOf(), loan.asOf())) {
+            view.contents().requireNoneUnreadable();
+            throw new BackupRejected("the log lists no sound backups of cluster " + loan.lender() + " that reach "
+                    + RestorableTimes.describe(loan.asOf()));
+        }
+    }
+
+    /** Refuses a deletion, to be entered after the snapshot, that would take the moment which a remaining full borrows. */
+    static void requireSpared(Snapshot snapshot, Collection<String> going) {
+        if (snapshot.backups().stream().noneMatch(Backup::borrows)) {
+            return;
+        }
+        RestorableTimes staying =
+                new RestorableTimes(snapshot.backups()).backed().without(Set.copyOf(going));
+        for (BackupSummary backup : staying.all()) {
+            if (backup.borrows() && !staying.backs(backup)) {
+                throw ArchiveException.refused("nothing was deleted, because " + describe(backup)
+                        + ", and needs what would go. Delete that one first, once its cluster has a full of its own");
+            }
+        }
+    }
+
+    static String describe(Backup borrowed) {
+        return "backup " + borrowed.id() + " borrows the state of cluster "
+                + borrowed.loan().lender() + " at "
+                + RestorableTimes.describe(borrowed.loan().asOf());
+    }
+
+    static String lost(Backup borrowed) {
+        return describe(borrowed)
+                + ", which can no longer be restored. Replace that cluster's backups from a copy, or take a full backup";
+    }
+}
