@@ -1,9 +1,11 @@
 package io.stillframe.cli;
 
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Protection;
+import io.stillframe.protocol.StillframeException;
 import java.util.List;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
@@ -13,14 +15,35 @@ final class StatusCommand extends ClusterAction {
     @Override
     void run() {
         Admin.Status status = cluster().callBriefly(new Admin.GetStatus());
-        answer(status, () -> text(status));
+        answer(
+                status,
+                () -> text(
+                        status,
+                        status.backupLagSeconds() == null
+                                        && status.protections().isEmpty()
+                                ? List.of()
+                                : borrowedFulls()));
     }
 
-    private static String text(Admin.Status status) {
+    /** The rest of the status does without them, as for one who may not list schedules. */
+    private List<String> borrowedFulls() {
+        try {
+            return cluster().callBriefly(new ScheduleCalls.ListSchedules()).schedules().stream()
+                    .filter(schedule -> schedule.borrowed() != null)
+                    .map(schedule -> "Schedule " + schedule.schedule() + " borrows the backups of "
+                            + ScheduleText.borrowed(schedule) + ".")
+                    .toList();
+        } catch (StillframeException unanswered) {
+            return List.of();
+        }
+    }
+
+    private static String text(Admin.Status status, List<String> notes) {
         StringJoiner sections = new StringJoiner("\n\n").add(summary(status)).add(nodeTable(status.nodes()));
         if (!status.protections().isEmpty()) {
             sections.add(protectionTable(status.protections()));
         }
+        notes.forEach(sections::add);
         status.warnings().forEach(warning -> sections.add("Warning: " + warning));
         return sections.toString();
     }

@@ -52,13 +52,17 @@ public record Contents(
         return own.isEmpty() ? 0 : own.getLast().asOf();
     }
 
-    /** Why one who has the cluster's state at this time, and finds no later backup of it, may still lack saved writes. */
-    Optional<String> doubtAboutNewest(String clusterId, long reached, BiPredicate<String, BackupSummary> mayBeLater) {
+    /** Why one who has the cluster's state at this time, and finds no later backup of it, may still lack saved writes. A former owner's last backups may be later than the owner's first. */
+    Optional<String> doubtAboutNewest(
+            String clusterId, long reached, boolean owns, BiPredicate<String, BackupSummary> mayBeLater) {
         if (newestAsOf(clusterId) < reached) {
             return Optional.of("the collection no longer has the backups up to " + RestorableTimes.describe(reached)
                     + ". Check that its share is mounted");
         }
-        BackupSummary newest = backups.getLast();
+        BackupSummary newest = backups.reversed().stream()
+                .filter(backup -> !owns || backup.clusterId().equals(clusterId))
+                .findFirst()
+                .orElseGet(backups::getLast);
         if (!newest.clusterId().equals(clusterId)) {
             return Optional.of(
                     "cluster " + newest.clusterId() + " has taken the collection over, and has later backups");

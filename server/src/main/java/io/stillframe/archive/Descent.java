@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branches;
@@ -8,11 +9,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** How a cluster's history comes from those of a collection's other clusters, by the ledgers in their newest backups. */
 final class Descent {
     private final View view;
     private final String clusterId;
+    private final @Nullable Configuration configuration;
 
     /** Newest first. */
     private final List<Branch> ancestry;
@@ -20,7 +23,8 @@ final class Descent {
     Descent(View view, String clusterId) {
         this.view = view;
         this.clusterId = clusterId;
-        ancestry = new Branches(clusterId, view.branchesOf(clusterId)).ancestry();
+        configuration = view.newestConfigurationOf(clusterId);
+        ancestry = ledger(clusterId, configuration).ancestry();
     }
 
     Set<String> predecessors() {
@@ -38,7 +42,7 @@ final class Descent {
         if (other.equals(clusterId)) {
             return true;
         }
-        String last = new Branches(other, view.branchesOf(other)).current().id();
+        String last = ledger(other, view.newestConfigurationOf(other)).current().id();
         return ancestry.stream().anyMatch(branch -> branch.id().equals(last));
     }
 
@@ -51,9 +55,13 @@ final class Descent {
                 return Optional.ofNullable(child)
                         .filter(next -> next.cause() == Branch.Cause.RESTORE)
                         .map(next -> new Follower.Handover(
-                                next.cluster(), new Birth(other, next.forkedAt(), next.openedAt())));
+                                next.cluster(), new Birth(other, next.forkedAt(), next.openedAt()), configuration));
             }
         }
         return Optional.empty();
+    }
+
+    private static Branches ledger(String clusterId, @Nullable Configuration saved) {
+        return new Branches(clusterId, saved == null ? List.of() : saved.branches());
     }
 }

@@ -42,8 +42,9 @@ public final class Follower {
      * manifests are read.
      *
      * @param doubt see {@link Contents#doubtAboutNewest}
+     * @param changedHands whether another cluster owns the collection, or has since that time
      */
-    public record Latest(long asOf, Optional<String> doubt) {}
+    public record Latest(long asOf, Optional<String> doubt, boolean changedHands) {}
 
     /**
      * What a follower looks for.
@@ -84,8 +85,16 @@ public final class Follower {
     public Latest latest(String clusterId, long reached, boolean quick) {
         View view = judge(quick).view(archive.chainsFrom(clusterId, reached));
         Contents contents = view.contents();
+        Identity identity = view.snapshot().entry().identity();
+        boolean owns = identity != null && identity.cluster().equals(clusterId);
         return new Latest(
-                contents.newestAsOf(clusterId), contents.doubtAboutNewest(clusterId, reached, view.mayBeLater(quick)));
+                contents.newestAsOf(clusterId),
+                contents.doubtAboutNewest(clusterId, reached, owns, view.mayBeLater(quick)),
+                !owns
+                        || contents.backups().stream()
+                                .anyMatch(backup -> backup.borrows()
+                                        && backup.clusterId().equals(clusterId)
+                                        && backup.asOf() > reached));
     }
 
     /**
@@ -185,8 +194,9 @@ public final class Follower {
                         .map(backup -> new Window(backup.asOf(), backup.asOf()));
     }
 
-    /** The successor's state at its birth is that of the birth's source. */
-    public record Handover(String successor, Birth birth) {}
+    /** The successor's state at its birth is that of the birth's source. The configuration is the owner's newest. */
+    public record Handover(
+            String successor, Birth birth, @Nullable Configuration configuration) {}
 
     /** The next step from the cluster's history, as it was at that time, towards the owner's. Empty if that is the same, or does not come from it. */
     public Optional<Handover> handover(String clusterId, long reached) {

@@ -7,7 +7,6 @@ import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Window;
-import io.stillframe.history.Branch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -207,15 +206,16 @@ public final class View {
                 : null;
     }
 
-    /** The ledger of history in the cluster's newest backup that has a configuration. Empty if the keys do not open that. */
-    List<Branch> branchesOf(String clusterId) {
+    /** Null if it has saved none, or the keys do not open that backup. */
+    @Nullable
+    Configuration newestConfigurationOf(String clusterId) {
         return contents.backups().reversed().stream()
                 .filter(backup -> backup.clusterId().equals(clusterId) && backup.hasConfiguration())
                 .findFirst()
                 .filter(keys::opens)
                 .map(backup -> Configuration.in(inventory.manifests().open(backup), keys.keyOf(backup)))
-                .map(Configuration::branches)
-                .orElse(List.of());
+                .map(Configuration::withoutRanges)
+                .orElse(null);
     }
 
     /** The furthest that the backups lead from this full, without leading on from lost writes. */

@@ -101,7 +101,7 @@ function drawBackups(backups) {
   }));
   fill("schedules", table(backups?.schedules ?? [], backups ? "No schedules." : ADMINS_ONLY, {
     Schedule: (schedule) => schedule.schedule,
-    Full: (schedule) => schedule.full,
+    Full: ({ full, borrowed }) => (borrowed ? `${full}; borrows cluster ${borrowed.cluster} as of ${time(borrowed.as_of)}` : full),
     Incremental: (schedule) => (schedule.continuous ? "continuous" : schedule.incremental),
     Keeps: keeps,
     "Last success": (schedule) => time(schedule.last_success),

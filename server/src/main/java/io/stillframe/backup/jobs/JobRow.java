@@ -49,7 +49,9 @@ record JobRow(
             boolean mayLackKeys,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Rejoin rejoin) {}
+            Rejoin rejoin,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean followsSuccessor) {}
 
     private record Times(long fencedAfter, long emptyAt) {}
 
@@ -82,7 +84,8 @@ record JobRow(
                         backup.collectionId(),
                         backup.mayLackKeys());
             case MergingPlan(long asOf, long bytes) ->
-                new Fields(UNSET, asOf, List.of(), bytes, UNSET, UNSET, UNSET, null, null, null, null, false, null);
+                new Fields(
+                        UNSET, asOf, List.of(), bytes, UNSET, UNSET, UNSET, null, null, null, null, false, null, false);
             case RestorePlan restore -> fieldsOfRestore(restore);
         };
     }
@@ -102,7 +105,8 @@ record JobRow(
                 stored(following),
                 collectionId,
                 mayLackKeys,
-                null);
+                null,
+                false);
     }
 
     private static Fields fieldsOfRestore(RestorePlan restore) {
@@ -126,7 +130,8 @@ record JobRow(
                 stored(restore.following()),
                 source.collectionId(),
                 source.mayLackKeys(),
-                restore.rejoin());
+                restore.rejoin(),
+                source.isSuccessor());
     }
 
     private static @Nullable Following stored(Following following) {
@@ -144,7 +149,12 @@ record JobRow(
             case FULL, INCREMENTAL -> toBackupPlan();
             case RESTORE, IMPORT ->
                 new RestorePlan(
-                        new RestorePlan.Source(plan.chain(), plan.source(), plan.collectionId(), plan.mayLackKeys()),
+                        new RestorePlan.Source(
+                                plan.chain(),
+                                plan.source(),
+                                plan.collectionId(),
+                                plan.mayLackKeys(),
+                                plan.followsSuccessor()),
                         plan.asOf(),
                         toClosure(),
                         plan.expectedBytes(),

@@ -16,6 +16,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,18 +27,38 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A failed round does not tell which of its backups is at fault. So the standby then takes the shortest steps that there
  * are, until one fails alone. It goes round that backup if it can, and otherwise keeps trying it.
+ *
+ * @param successor the cluster to follow from now on, whose state at the round's time the keys have already; or null
  */
-record NextRound(Round round, @Nullable Configuration configuration) {
+record NextRound(
+        Round round,
+        @Nullable Configuration configuration,
+        @Nullable String successor) {
     /** Bounds the work that a new coordinator repeats, and the files that a lane has open. */
     private static final int BACKUPS_MAX = 32;
 
+    /** Longer than an idle cluster's rounds are apart. */
+    private static final Duration SUCCESSOR_QUIET = Duration.ofSeconds(12);
+
+    NextRound(Round round, @Nullable Configuration configuration) {
+        this(round, configuration, null);
+    }
+
     /** Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer. */
-    static Optional<NextRound> find(Archive archive, RestorePlan plan, boolean acceptsIncomplete) {
+    static Optional<NextRound> find(Archive archive, RestorePlan plan, boolean acceptsIncomplete, long now) {
         Following following = plan.following();
         String source = requireNonNull(plan.source().cluster());
         boolean promoted = following.promotion() != Promotion.NONE;
         Follower.Latest latest = archive.follower().latest(source, plan.asOf(), !promoted);
-        Optional<String> doubt = latest.doubt().or(() -> doubtAboutOwner(archive, source));
+        Optional<NextRound> handover = latest.changedHands() && following.round() == null
+                ? toSuccessor(archive, source, plan.asOf())
+                : Optional.empty();
+        if (handover.isPresent()) {
+            return handover;
+        }
+        Optional<String> doubt = latest.doubt()
+                .or(() -> doubtAboutOwner(archive, source))
+                .or(() -> promoted ? doubtAboutSuccessor(plan, latest, now) : Optional.empty());
         if (latest.asOf() <= plan.asOf() && doubt.isPresent()) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }
@@ -60,6 +81,26 @@ record NextRound(Round round, @Nullable Configuration configuration) {
                             + Timestamps.format(Math.max(planner.least, latest.asOf())));
         }
         return next;
+    }
+
+    /** Keys that hold writes which the successor lacks stay as they are, since they may be the last copy that can be served. */
+    private static Optional<NextRound> toSuccessor(Archive archive, String source, long reached) {
+        Follower follower = archive.follower();
+        return follower.handover(source, reached)
+                .filter(next -> next.birth().asOf() <= reached
+                        && follower.wroteNothing(source, next.birth().asOf(), reached))
+                .map(next -> new NextRound(
+                        new Round(Way.CHANGES, List.of(), next.birth().at(), false),
+                        next.configuration(),
+                        next.successor()));
+    }
+
+    /** Whoever promotes it may not know that another cluster has already taken its first source's place. */
+    private static Optional<String> doubtAboutSuccessor(RestorePlan plan, Follower.Latest latest, long now) {
+        boolean isAtWork = latest.asOf() > plan.asOf() || now - plan.baselineAt() < SUCCESSOR_QUIET.toNanos();
+        return Optional.of("cluster " + plan.source().cluster()
+                        + " has taken the collection over, and was backing up seconds ago")
+                .filter(_ -> plan.source().isSuccessor() && isAtWork);
     }
 
     private static Optional<String> doubtAboutOwner(Archive archive, String source) {

@@ -33,12 +33,18 @@ record RestorePlan(
      * @param cluster whose they are. Version 0.3.0 did not note that
      * @param collectionId that of the collection in which it began; null if that is not known
      * @param mayLackKeys whether version 0.4.0 may have written some of them
+     * @param isSuccessor whether the cluster has taken the place of the one that a standby began to follow
      */
     record Source(
             List<String> chain,
             @Nullable String cluster,
             @Nullable String collectionId,
-            boolean mayLackKeys) {}
+            boolean mayLackKeys,
+            boolean isSuccessor) {
+        Source(List<String> chain, @Nullable String cluster, @Nullable String collectionId, boolean mayLackKeys) {
+            this(chain, cluster, collectionId, mayLackKeys, false);
+        }
+    }
 
     static RestorePlan of(Source source, long asOf, Closure closure, Following following) {
         return new RestorePlan(source, asOf, closure, 0, null, OptionalLong.empty(), following, null);
@@ -62,6 +68,12 @@ record RestorePlan(
     RestorePlan caughtUpTo(long reached) {
         return new RestorePlan(
                 source, reached, closure, expectedBytes, baseline, visibleAt, following.caughtUp(), rejoin);
+    }
+
+    /** For keys that are the successor's as of that time. */
+    RestorePlan handedTo(String successor, long bornAt) {
+        Source next = new Source(List.of(), successor, source.collectionId(), source.mayLackKeys(), true);
+        return new RestorePlan(next, bornAt, closure, expectedBytes, baseline, visibleAt, following.caughtUp(), rejoin);
     }
 
     RestorePlan withBaselineAt(long timestamp) {

@@ -249,8 +249,9 @@ final class Standby {
         Loop loop = term.cluster().loop();
         OpenCollection collection = collections.computeIfAbsent(
                 job.id(), _ -> new OpenCollection(term.archives(), job.order().collection()));
+        long now = term.time();
         CompletableFuture<Optional<NextRound>> asked = collection.call(
-                archive -> NextRound.find(archive, job.restore(), job.order().acceptsIncomplete()));
+                archive -> NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), now));
         unlessStalled(collection, asked).whenComplete((found, failure) -> {
             if (failure != null) {
                 // A reading that has only stalled leaves its manifests to the next one.
@@ -277,7 +278,10 @@ final class Standby {
 
     private CompletableFuture<Job> begin(Job job, PhaseRun run, NextRound found) {
         Following following = job.following();
-        Job next = job.with(following.beginning(found.round()));
+        Job next = found.successor() == null
+                ? job.with(following.beginning(found.round()))
+                : job.with(
+                        job.restore().handedTo(found.successor(), found.round().asOf()));
         if (!run.isStopped() && job.order().restoresAllKeys() && found.round().way() != Way.REVERSAL) {
             inheritance.expect(job, found.configuration());
         }
