@@ -15,9 +15,10 @@ import java.util.Set;
  * and operators pin and delete, also after its death. None of that counts.
  *
  * @param written names of backups and files
- * @param idleAt the time of its newest backup if that is a round without changes, after which the next is slow to come; or 0
+ * @param lastRound the time of its newest round, or 0
+ * @param lastChange that of the newest of its shortest rounds that has any version, or 0
  */
-public record OwnerSigns(String owner, Set<String> written, long idleAt) {
+public record OwnerSigns(String owner, Set<String> written, long lastRound, long lastChange) {
     /** A schedule runs a full, an incremental and two rounds at once. */
     private static final int UNFINISHED_MAX = 8;
 
@@ -39,13 +40,19 @@ public record OwnerSigns(String owner, Set<String> written, long idleAt) {
         for (String id : unfinished) {
             inventory.destination().listFirst(Layout.folderOf(id)).forEach(file -> written.add(id + "/" + file));
         }
-        long idleAt = listed.stream()
+        List<BackupSummary> rounds = listed.stream()
                 .filter(backup -> backup.clusterId().equals(identity.cluster()) && RoundId.isRound(backup.id()))
-                .reduce((_, later) -> later)
-                .filter(round -> round.versions() == 0)
-                .map(BackupSummary::asOf)
-                .orElse(0L);
-        return Optional.of(new OwnerSigns(identity.owner(), written, idleAt));
+                .toList();
+        long lastChange = rounds.stream()
+                .filter(round -> round.versions() > 0 && RoundId.levelOf(round.id()) == 0)
+                .mapToLong(BackupSummary::asOf)
+                .max()
+                .orElse(0);
+        return Optional.of(new OwnerSigns(
+                identity.owner(),
+                written,
+                rounds.isEmpty() ? 0 : rounds.getLast().asOf(),
+                lastChange));
     }
 
     public boolean showsWorkSince(OwnerSigns earlier) {

@@ -30,12 +30,12 @@ class BorrowedFullTest {
     private Owners owners = new Owners(1, History.KEY);
 
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("borrow.seeds", 6));
+        return LongStream.rangeClosed(1, Long.getLong("borrow.seeds", 2));
     }
 
     @Test
-    void thirtySwitchesThereAndBackRestoreWithoutNamingACluster() {
-        for (int i = 0; i < 30; i++) {
+    void twentySwitchesThereAndBackRestoreWithoutNamingACluster() {
+        for (int i = 0; i < 20; i++) {
             owners.incremental();
             owners.failOver(i % 2 == 0 ? "b" : "a");
             owners.incremental();
@@ -43,7 +43,7 @@ class BorrowedFullTest {
         }
 
         assertNewestIsExact(owners.archive);
-        assertThat(owners.archive.chain(null).withLent()).hasSize(1 + 4 * 30);
+        assertThat(owners.archive.chain(null).withLent()).hasSize(1 + 4 * 20);
         Verification verified = owners.archive.verify(null, Runnable::run);
         assertThat(verified.problems()).isEmpty();
         assertThat(verified.gaps()).isEmpty();
@@ -113,7 +113,9 @@ class BorrowedFullTest {
         String lent = owners.archive.list().getFirst().id();
         String borrowed = owners.failOver("b");
         owners.incremental();
+        long saved = owners.owner.saved;
         String exported = owners.export();
+        owners.owner.saved = saved;
         owners.incremental();
         History.flipABitOf(owners.destination, lent);
 

@@ -50,7 +50,17 @@ final class TestCluster {
     }
 
     TestCluster(Simulator simulator, String name, int size, Function<String, Destination> destinations) {
-        this(simulator, name, startNodes(simulator, name, size, destinations), new Admin.Init());
+        this(simulator, name, size, destinations, Duration.ZERO, new Admin.Init());
+    }
+
+    TestCluster(
+            Simulator simulator,
+            String name,
+            int size,
+            Function<String, Destination> destinations,
+            Duration wallError,
+            Call<Admin.Formed> init) {
+        this(simulator, name, startNodes(simulator, name, size, destinations, wallError), init);
     }
 
     private TestCluster(Simulator simulator, String name, List<TestNode> started, Call<Admin.Formed> init) {
@@ -65,12 +75,20 @@ final class TestCluster {
     }
 
     private static List<TestNode> startNodes(
-            Simulator simulator, String name, int size, Function<String, Destination> destinations) {
+            Simulator simulator,
+            String name,
+            int size,
+            Function<String, Destination> destinations,
+            Duration wallError) {
         List<String> addresses =
                 IntStream.rangeClosed(1, size).mapToObj(n -> name + n + ":7000").toList();
-        return addresses.stream()
+        List<TestNode> started = addresses.stream()
                 .map(address -> new TestNode(simulator, address, addresses, destinations))
                 .toList();
+        if (!wallError.isZero()) {
+            started.forEach(node -> node.setWallError(wallError));
+        }
+        return started;
     }
 
     /** Loses every disk, and forms another cluster at the same addresses. */

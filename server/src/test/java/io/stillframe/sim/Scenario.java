@@ -1,6 +1,7 @@
 package io.stillframe.sim;
 
 import io.stillframe.archive.DeletionScenario;
+import io.stillframe.backup.BorrowScenario;
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.node.AddressScenario;
 import io.stillframe.node.CommandScenario;
@@ -87,6 +88,8 @@ public enum Scenario {
     COMMANDS,
     /** Whole nodes that are cut off, frozen or restarted while a named user loses its rights. */
     RIGHTS,
+    /** Clusters that die in turn, each of whose successors takes the collection over with a borrowed full. */
+    BORROW,
     /** One collection with damaged data, under every kind of deletion. */
     DELETION,
     /** Two clusters that share one collection, under random commands. */
@@ -124,6 +127,7 @@ public enum Scenario {
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
+            case BORROW -> new BorrowScenario(simulator).run();
             case DELETION -> new DeletionScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
             case OUTAGE -> new OutageScenario(simulator).run();

@@ -125,6 +125,11 @@ class SimulationTest {
     }
 
     @Test
+    void eachSuccessorSavesNewWritesWithinSecondsAndKeepsThemRestorable() {
+        assertThat(eventsOf(Scenario.BORROW, 3)).contains("fulls borrowed, 1 deep", "moments restored");
+    }
+
+    @Test
     void aSharedCollectionRestoresEveryListedMomentAndLosesNone() {
         assertThat(eventsOf(Scenario.COLLECTION, 20))
                 .contains(

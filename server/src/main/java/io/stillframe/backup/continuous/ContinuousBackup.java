@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.archive.Evidence;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.backup.jobs.Borrowing;
 import io.stillframe.backup.jobs.ReadTimes;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.ReadBacks;
@@ -51,6 +52,9 @@ public final class ContinuousBackup implements AutoCloseable {
     /** A round ends this far back, since a node can call a range quiet only for a time that it knows to have passed. */
     private static final Duration SETTLED = Duration.ofMillis(100);
 
+    /** For one period after a borrowed full, rounds come so often. The watch for a live owner may have used most of the ten seconds. */
+    private static final Duration FIRST_PERIOD = Duration.ofSeconds(1);
+
     /** What the rounds need of their schedule. */
     public interface Host {
         Reach reach();
@@ -87,7 +91,8 @@ public final class ContinuousBackup implements AutoCloseable {
         }
 
         boolean isFree() {
-            return running == null && nowNanos() - startedAtNanos >= PERIOD.toNanos() && !awaitsMending();
+            Duration period = number == 0 && nowNanos() - hurriesUntilNanos < 0 ? FIRST_PERIOD : PERIOD;
+            return running == null && nowNanos() - startedAtNanos >= period.toNanos() && !awaitsMending();
         }
 
         /** A round after a gap is in vain, and would take the rate from the incremental that can mend it. */
@@ -169,6 +174,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private final Level shortest;
     private final Level wider;
     private final Idleness idleness;
+    private final long hurriesUntilNanos;
     private long lastSuccess;
     private long lookedAt;
     private boolean closed;
@@ -195,6 +201,10 @@ public final class ContinuousBackup implements AutoCloseable {
         // The geometric mean makes the longest chain shortest: as many rounds of each width as of the other.
         foldNanos = Math.min(BACKLOG_MAX.toNanos(), (long) Math.sqrt((double) PERIOD.toNanos() * incrementalGapNanos));
         readBacks = new ReadBacks(term, crew, schedule, "folding");
+        boolean isFirst = Borrowing.birthOf(term)
+                .filter(birth -> birth.at() == host.reach().saved())
+                .isPresent();
+        hurriesUntilNanos = nowNanos() + (isFirst ? PERIOD.toNanos() : 0);
         shortest = new Level(0);
         wider = new Level(1);
         idleness = new Idleness(term, times);

@@ -17,8 +17,14 @@ public record OwnerWatch(Term term, Location collection) {
     /** Rounds come every three seconds, and the new owner's first is due within ten. */
     private static final Duration USUAL = Duration.ofSeconds(4);
 
-    /** An idle cluster's come every eight. This counts from the last, so little is left of it after a real failover. */
+    /** After so long without a change, they come every eight. */
+    private static final Duration IDLE_AFTER = Duration.ofSeconds(10);
+
+    /** This counts from the last round, so little is left of it after a real failover. */
     private static final Duration IF_IDLE = Duration.ofSeconds(9);
+
+    /** It has one of an idle cluster's rounds, whatever the clocks show. */
+    private static final Duration LONGEST = Duration.ofMillis(8_500);
 
     private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(10);
 
@@ -49,8 +55,9 @@ public record OwnerWatch(Term term, Location collection) {
     }
 
     private Duration timeFor(OwnerSigns signs) {
-        long leftNanos = signs.idleAt() + IF_IDLE.toNanos() - term.time();
-        return Duration.ofNanos(Math.clamp(leftNanos, USUAL.toNanos(), IF_IDLE.toNanos()));
+        boolean isIdle = signs.lastRound() - signs.lastChange() >= IDLE_AFTER.toNanos();
+        long leftNanos = isIdle ? signs.lastRound() + IF_IDLE.toNanos() - term.time() : 0;
+        return Duration.ofNanos(Math.clamp(leftNanos, USUAL.toNanos(), LONGEST.toNanos()));
     }
 
     private CompletableFuture<Optional<OwnerSigns>> look() {
