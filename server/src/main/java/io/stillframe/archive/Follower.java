@@ -209,6 +209,16 @@ public final class Follower {
         return descent.handoverFrom(clusterId, reached).filter(_ -> descent.follows(clusterId));
     }
 
+    /** Refuses if the owner's newest backup needs another key, without which no {@link #handover} shows. */
+    public void requireOwnerIsOpen() {
+        Snapshot all = inventory.snapshot(Scope.ALL);
+        Identity identity = all.entry().identity();
+        all.backups().reversed().stream()
+                .filter(backup -> identity != null && backup.clusterId().equals(identity.cluster()))
+                .findFirst()
+                .ifPresent(keys::requireOpens);
+    }
+
     /** Whether the cluster's backups show that it wrote nothing after the first time, and up to the second. */
     public boolean wroteNothing(String clusterId, long after, long until) {
         if (after == until) {

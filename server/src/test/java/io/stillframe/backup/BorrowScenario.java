@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,11 @@ public final class BorrowScenario {
         owner.nodes.forEach(TestNode::cutPower);
         if (!dropsWrites) {
             bystander.call(new JobCalls.PromoteJob(following.job(), false));
+            await(
+                    "the standby's promotion",
+                    PATIENCE,
+                    () -> bystander.show(following).state().isFinal(),
+                    () -> bystander.status().warnings());
             assertThat(bystander.completed(following).asOf()).isEqualTo(newest());
             assertThat(bystander.contents()).isEqualTo(owner.acknowledged.contentsAt(Long.MAX_VALUE));
             simulator.count("standbys that followed every take-over");
@@ -352,13 +358,22 @@ public final class BorrowScenario {
     }
 
     private void await(String what, Duration patience, BooleanSupplier condition) {
+        await(
+                what,
+                patience,
+                condition,
+                () -> List.of(
+                        schedule(),
+                        owner.call(new JobCalls.ListJobs()).jobs().stream()
+                                .filter(job -> !job.state().isFinal())
+                                .toList()));
+    }
+
+    private void await(String what, Duration patience, BooleanSupplier condition, Supplier<?> state) {
         long deadline = simulator.nowNanos() + patience.toNanos();
         while (!condition.getAsBoolean()) {
             if (simulator.nowNanos() > deadline) {
-                throw new AssertionError("waited in vain for " + what + ": " + schedule()
-                        + owner.call(new JobCalls.ListJobs()).jobs().stream()
-                                .filter(job -> !job.state().isFinal())
-                                .toList());
+                throw new AssertionError("waited in vain for " + what + ": " + state.get());
             }
             simulator.runFor(patience.compareTo(PROMISE) <= 0 ? Duration.ofMillis(100) : Duration.ofSeconds(2));
         }

@@ -60,6 +60,9 @@ record NextRound(
                 .or(() -> doubtAboutOwner(archive, source))
                 .or(() -> promoted ? doubtAboutSuccessor(plan, latest, now) : Optional.empty());
         if (latest.asOf() <= plan.asOf() && doubt.isPresent()) {
+            if (latest.changedHands()) {
+                archive.follower().requireOwnerIsOpen();
+            }
             throw new StillframeException(ErrorCode.UNAVAILABLE, doubt.get());
         }
         if (latest.asOf() <= plan.asOf() && following.round() == null) {

@@ -1,0 +1,63 @@
+# The borrowed full
+
+**The problem.** After any failover, new writes had no backup until a whole full had been exported: 5.5 hours for 40 TB at the usual pace. With a
+full that was slowed to 20 s, a promoted standby had none for 20 to 22 s. Yet the collection already held every one of those keys, as the former
+cluster's. Planned switchovers make it worse, since they go there and back within seconds, and no full ever ends.
+
+## What stands for the full
+
+The ledger of history already had the fact: a restored cluster's branch says "at my time B, I equal cluster A as of T". The options were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Let the successor write under the former cluster's id | Its clock may be behind, and the former cluster may have saved moments after T. One timestamp would name two states |
+| A full whose catalog points into the former cluster's files | It reads and writes a catalog of 2.5 million files, and the files hold versions that need merging. "A backup holds only its own files" is what makes deletion safe |
+| A manifest that lists the former chain's ids | Rounds get folded, and a damaged backup could not be gone round |
+| A new field of manifests and summaries | A new format of the log's checkpoints, for three values |
+| **A full without data, whose id names A, T and B** | Chosen. Rounds and merged fulls already say what they are in their ids, so the log, a reindex and a copy carry it unchanged, and the manifest's signature covers it |
+
+Its format is 4, which 0.7.1 refuses instead of restoring an empty cluster. That release reads only the newest manifests, so a file among the holds stops its deletions too, as for pins.
+
+## Reading
+
+A chain has a lender's chain behind it. The reader of the lender's live keys stands in for the full, and stamps its rows with B. So the clocks need no order,
+and the lender's expiries and unfinished restores are judged at T. One flat merge of all backups was the first idea. It needed a time, a deadline and a list of
+restores for each input, in the hottest loop. Nested, unchanged rows still pass without a copy.
+
+The first design refused a third level, which ten switchovers in a row rule out. The bound is now 100 levels, after which a take-over exports. All levels share one reader's memory.
+
+A reading of the log goes back only as far as one cluster's newest full. It now reads the whole log if it meets a borrowed one. Widening it just as far as the lender
+would save that, but folding trusts a reading's bound to tell unlisted rounds from listed ones. The cost is a round's reading of every checkpoint part until the real full ends:
+one part for a usual collection, and 61 for 250,000 backups.
+
+## Keeping it restorable
+
+| Danger | Rule |
+|---|---|
+| A deletion races the take-over | Each is an entry of the log that follows a reading in which the other is absent. The loser is refused |
+| The lender is damaged or gone | `Standing.LENDER_LOST`. A purpose that bars it applies to the lender too, so a schedule exports a full, and a restore goes round or is refused |
+| The restore was wrong | A borrowed full is never trusted, and nothing is pruned on its word. A real full is due at once. An exported one is compared with it by `backup verify`, and a merged one is proved against the cluster |
+| Restored rows have their own timestamps, and borrowed rows have B | Both sides of a proof's sample count any earlier timestamp as B. The audit's own walk still compares them all |
+| A former source returns, and its schedule fills the "gap" since it left | That would export all that it applied as a standby. Nothing before a cluster's newest borrowed full counts as a gap |
+| A repair rebuilds a range from the backups | It reads the borrowed rows like any full's |
+
+**Whose retention?** In 0.7.1 a former owner's backups stayed until somebody deleted them. With loans that leaks twice: the former owner's whole `--keep` stays, and its borrowed
+full keeps a chain of the other cluster for ever. Pruning every former owner's would let a schedule that is typed in haste after a disaster delete seven yearly fulls. So the
+owner prunes only its ancestors by the ledger, and only with a schedule that is older than its birth, which is the one under which those backups were made.
+
+## One history
+
+The newest state needs no `--cluster` if the owner descends from the very branch that each other cluster last saved. "The owner's newest backup" would be wrong between a
+former source's second take-over and its first new backup. "Any ancestor" has the same hole. Two restores of one source that both took the collection still need a name.
+
+A third standby crosses to the successor without a write if the backups show that nothing changed between T and its own time. Otherwise it holds writes that the successor lacks,
+and waits as before. A comparison would bring it over, but a failed one would leave keys of two clusters' times, which no round can plan from. Crossing alone undid an earlier fix:
+an operator who did not know of the take-over could open a second cluster beside the successor. So such a promotion waits until the successor has been quiet for 12 s.
+
+## A live owner
+
+The leader reads what the owner has written, waits, and reads again. Merged fulls do not count, since a worker outlives its cluster. A busy owner writes every 3 s, and an idle one every 8 s.
+Watching 9 s always would leave no time for the first round. So the watch takes 4 s, and for an idle owner until 9 s after its last round, but at most 8.5 s.
+
+The simulator's ninth seed still missed the ten seconds: the long watch, and then a write just after the first round. For three seconds after a borrowed full, rounds now come each second.
+An owner that backs up only hourly is not seen. A file that the owner must answer would see it, but would cost every cluster a request every few seconds, and 0.7.1 would not answer.
