@@ -52,8 +52,12 @@ record BackupProcedure(
 
     private static final Duration MANIFESTS_PATIENCE = Duration.ofSeconds(30);
 
-    private static final String DELETED =
-            "it was deleted from the collection before its job had ended. Run the backup again";
+    /** Why a backup can never be complete, and whether its files may then be deleted. */
+    private record Failure(String reason, boolean sweeps) {}
+
+    /** Its mark may merely look absent, so that is no ground to delete any file. */
+    private static final Failure DELETED =
+            new Failure("it was deleted from the collection before its job had ended. Run the backup again", false);
 
     /** The collection that has a backup's mark, and the timestamp that its history should start after, or 0. */
     private record Start(String collectionId, long after) {
@@ -327,7 +331,7 @@ record BackupProcedure(
     }
 
     /** Gives the reason why the backup can never be complete, if there is one. */
-    private CompletableFuture<Optional<String>> publish(Job job, PhaseRun run) {
+    private CompletableFuture<Optional<Failure>> publish(Job job, PhaseRun run) {
         run.waitFor("the destination to store the manifest");
         BackupPlan plan = job.backup();
         Founding founding = term.leader().founding();
@@ -362,15 +366,15 @@ record BackupProcedure(
             } catch (BackupRejected rejection) {
                 // Files also look missing if the whole destination has just vanished, and that may pass.
                 DestinationCheck.requireMark(archive, job.name());
-                return Optional.of(String.valueOf(rejection.getMessage()));
+                return Optional.of(new Failure(String.valueOf(rejection.getMessage()), true));
             }
         });
     }
 
-    private Job failed(Job job, String reason) {
-        Job failed = job.with(new Outcome(JobState.FAILED, term.time(), store.totals(job.id()), reason, null));
-        // Its mark may merely look absent, so that is no ground to delete any file.
-        return reason.equals(DELETED) ? failed.afterSweep() : failed;
+    private Job failed(Job job, Failure failure) {
+        Job failed =
+                job.with(new Outcome(JobState.FAILED, term.time(), store.totals(job.id()), failure.reason(), null));
+        return failure.sweeps() ? failed : failed.afterSweep();
     }
 
     /** Earlier releases did not date the founding, but did date their jobs. */
