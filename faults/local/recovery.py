@@ -103,8 +103,8 @@ class Recoveries:
         if held["fingerprint"] != saved["fingerprint"]:
             raise Failed(f"after {how} at {as_of} the second cluster holds {held}, but the backups hold {saved}")
         self._try_to_intrude()
-        # No client has this cluster's addresses, and the one that was declared before it has been wiped.
-        declared = self._insist("declare-successor", "--take-over")
+        # A declaration would stop the source. Taking one back gives the same answer, and leaves no claim.
+        declared = self._insist("declare-successor", "--undo")
         if int(declared["as_of"]) != as_of:
             raise Failed(f"after {how} at {as_of} the second cluster would tell clients {declared}")
 

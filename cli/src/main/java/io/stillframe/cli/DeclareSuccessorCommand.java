@@ -9,9 +9,12 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "declare-successor",
-        description = "Let Java clients that follow restores move to this restored cluster. Never do it in a drill.")
+        description =
+                "Stop the cluster that this one was restored from, and let Java clients follow. Never do it in a drill.")
 final class DeclareSuccessorCommand extends ClusterAction {
-    @Option(names = "--undo", description = "Take that back. Clients that have moved stay until they are restarted.")
+    @Option(
+            names = "--undo",
+            description = "Take that back. A source that has stopped stays closed, and clients that have moved stay.")
     boolean undo;
 
     @Option(

@@ -3,8 +3,11 @@ package io.stillframe.cli;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobCalls.StartRestore;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.RejoinCalls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Key;
+import java.io.IOException;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,6 +47,18 @@ final class RestoreCommand extends ClusterAction {
     boolean follow;
 
     @Option(
+            names = "--rejoin",
+            description = "With --follow, make a former source its successor's standby, without a full copy.")
+    boolean rejoin;
+
+    @Option(
+            names = "--dropped",
+            paramLabel = "FILE",
+            description = "With --rejoin, first save the writes that the successor lacks to this new file.")
+    @Nullable
+    Path dropped;
+
+    @Option(
             names = "--replace",
             description = "Roll the live keys under --prefix back, all at once. Later writes are lost.")
     boolean replace;
@@ -60,7 +75,7 @@ final class RestoreCommand extends ClusterAction {
     boolean detach;
 
     @Override
-    void run() throws InterruptedException {
+    void run() throws IOException, InterruptedException {
         if (follow && replace) {
             throw badUsage("--follow and --replace cannot be combined.");
         }
@@ -70,6 +85,10 @@ final class RestoreCommand extends ClusterAction {
         }
         if (dryRun && !replace) {
             throw badUsage("--dry-run counts what --replace would change, so it needs --replace.");
+        }
+        if (rejoin || dropped != null) {
+            rejoin();
+            return;
         }
         StartRestore restore = new StartRestore(
                 Remote.newRequestId(),
@@ -88,5 +107,24 @@ final class RestoreCommand extends ClusterAction {
             call = new JobCalls.RestoreInto(restore, into);
         }
         JobWatch.answer(this, cluster().call(call), detach);
+    }
+
+    private void rejoin() throws IOException, InterruptedException {
+        if (!rejoin || !follow || dropped == null) {
+            throw badUsage(
+                    "--rejoin drops the writes that the successor lacks, and saves them first. Give --follow --rejoin --dropped FILE together.");
+        }
+        if (asOf != null || !prefix.isEmpty()) {
+            throw badUsage("--rejoin follows all keys to their newest state, so it takes no --as-of or --prefix.");
+        }
+        new Rejoining(this, dropped)
+                .run(
+                        new RejoinCalls.StartRejoin(
+                                Remote.newRequestId(),
+                                collection.uri(),
+                                collection.keyFile(),
+                                clusterId,
+                                incomplete.accepted),
+                        detach);
     }
 }

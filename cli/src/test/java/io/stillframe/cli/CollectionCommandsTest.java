@@ -60,6 +60,22 @@ class CollectionCommandsTest {
     }
 
     @Test
+    void aRejoinThatIsRefusedLeavesNoFileAndOverwritesNone() throws IOException {
+        backUp("own");
+        Path folder = Files.createDirectory(dir.resolve("saved"));
+        Path earlier = Files.writeString(folder.resolve("earlier"), "kept");
+
+        assertRefused(cli.run("restore", "own", "--follow", "--rejoin", "--dropped", earlier), "exists");
+        assertRefused(
+                cli.run("restore", "own", "--follow", "--rejoin", "--dropped", folder.resolve("new")),
+                "no other cluster");
+
+        assertThat(folder.toFile().list()).containsExactly("earlier");
+        assertThat(earlier).hasContent("kept");
+        assertThat(cli.run("get", "key").out()).isEqualTo("value\n");
+    }
+
+    @Test
     void aCopyHasWhatItsSourceHasDeleted() {
         String first = backUp("near");
         assertThat(cli.json("backup", "copy", "near", "far").get("backups").asInt())

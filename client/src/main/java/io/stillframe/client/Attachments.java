@@ -25,11 +25,13 @@ import org.slf4j.LoggerFactory;
  * Keeps a client's {@link Attachment}, and replaces it after a switchover, which loses nothing, or if the client follows restores.
  *
  * <p>After a restore it moves only to a cluster that an operator has declared the successor, since to a client that is cut off a drill
- * looks just like a recovery. In case that was a mistake, it also stays while any node of its own cluster answers.
+ * looks just like a recovery. In case that was a mistake, it also stays while any node of its own cluster answers, until that one has closed.
  */
 final class Attachments implements Pause.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Attachments.class);
     private static final Duration SILENCE = Duration.ofSeconds(3);
+
+    private static final Duration DIAL_PAUSE = Duration.ofSeconds(1);
 
     /** How long an attachment is kept that is not in use. A thread may be about to submit to one that the client has left. */
     private static final Duration SPARE_TIME = Duration.ofSeconds(10);
@@ -66,6 +68,7 @@ final class Attachments implements Pause.Owner {
 
     private final AtomicLong interruptions = new AtomicLong();
     private @Nullable Attachment expected;
+    private boolean dialling;
 
     Attachments(
             ClientEnvironment environment,
@@ -164,6 +167,19 @@ final class Attachments implements Pause.Owner {
             close();
         }
         return next.dispatcher();
+    }
+
+    /** Its nodes still answer, so nothing else would make the client try the addresses at which a successor may be. */
+    @Override
+    public void onClosed() {
+        if (options.onRestore() != null && !dialling) {
+            dialling = true;
+            attachment
+                    .dispatcher()
+                    .nodes
+                    .anyAnswers(SILENCE)
+                    .thenRun(() -> loop.schedule(DIAL_PAUSE, () -> dialling = false));
+        }
     }
 
     /** A client inside a node speaks for Redis clients. */

@@ -4,6 +4,7 @@ import io.stillframe.net.Seeds;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindNodes;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Locate;
 import io.stillframe.rpc.RpcCaller;
@@ -124,16 +125,23 @@ final class Nodes {
                 : Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " does not answer");
     }
 
-    /** Whether any node of the client's own cluster answers, at any address that the client knows of. */
+    /** Whether any node of the client's own cluster answers, at any address that the client knows of. One that has closed for a successor does not count. */
     CompletableFuture<Boolean> anyAnswers(Duration timeout) {
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         Futures.all(Stream.concat(seeds.addresses().stream(), ids.stream().map(addresses::get))
                         .distinct()
                         .map(address -> caller.call(address, new FindNodes(List.of()), timeout)
-                                .thenApply(unused -> answered.complete(true)))
+                                .thenCompose(unused -> isClosed(address, timeout))
+                                .thenApply(closed -> !closed && answered.complete(true)))
                         .toList())
                 .whenComplete((unused, unusedFailure) -> answered.complete(false));
         return answered;
+    }
+
+    /** A node of 0.7.1 does not know the question, and never closes. */
+    private CompletableFuture<Boolean> isClosed(String address, Duration timeout) {
+        return caller.call(address, new FindSuccessor(), timeout)
+                .handle((reply, failure) -> failure == null && reply.closedBecause() != null);
     }
 
     private List<String> candidates() {

@@ -38,6 +38,9 @@ final class Pause {
         @Nullable
         Dispatcher moveTo(@Nullable Successor successor);
 
+        /** The cluster has closed, and the client has not moved. */
+        void onClosed();
+
         List<String> usableAddresses(Successor successor);
     }
 
@@ -141,6 +144,7 @@ final class Pause {
                     : reply.successor() != null && move(reply.successor(), request);
             if (!hasMoved) {
                 refuse(reply.explanation(owner::usableAddresses));
+                owner.onClosed();
             }
         });
     }

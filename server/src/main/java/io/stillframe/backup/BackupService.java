@@ -10,6 +10,7 @@ import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.api.RejoinCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.continuous.ChangeSurvey;
 import io.stillframe.backup.drill.TrialProcess;
@@ -24,6 +25,7 @@ import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.repair.RepairDesk;
 import io.stillframe.backup.restore.Loader;
+import io.stillframe.backup.restore.OlderWrites;
 import io.stillframe.backup.schedule.Scheduler;
 import io.stillframe.backup.tasks.TaskHost;
 import io.stillframe.backup.work.Archives;
@@ -120,6 +122,7 @@ public final class BackupService implements AutoCloseable {
                 environment.memory().budget(Share.UNDOING),
                 governor.newFlow(Urgency.RESTORE));
         loader.acceptParcels(diskIsFull);
+        OlderWrites.serve(cluster, transfers, sender, environment.memory().budget(Share.RESTORES));
         Batches.serve(
                 cluster,
                 loader,
@@ -217,6 +220,9 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(JobCalls.StartRestore.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.RestoreCluster.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.StartStandby.class, Role.ADMIN);
+        cluster.forwardToLeader(RejoinCalls.StartRejoin.class, Role.ADMIN);
+        cluster.forwardToLeader(RejoinCalls.ShowRejoin.class, Role.ADMIN);
+        cluster.forwardToLeader(RejoinCalls.ConfirmSaved.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.PromoteJob.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.ReplaceKeys.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.DryRunReplace.class, Role.ADMIN);

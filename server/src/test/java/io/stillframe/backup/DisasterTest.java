@@ -106,6 +106,7 @@ class DisasterTest extends ClusterFixture {
         TestCluster drill = anotherCluster("drill", 1);
         drill.completed(drill.startRestore(NEWEST, ""));
         declareSuccessor(drill);
+        beginOutage(); // So the cluster does not find the claim, and serves on.
         List<String> addresses = List.of(
                 drill.nodes.getFirst().address(), cluster.nodes.getFirst().address());
         List<AsyncClient> clients = Stream.generate(() -> cluster.newClient(_ ->
@@ -134,6 +135,7 @@ class DisasterTest extends ClusterFixture {
         cluster.await(() -> client.put(PAYMENT, VALUE));
         drill.completed(drill.startRestore(NEWEST, ""));
         declareSuccessor(drill);
+        beginOutage();
 
         for (TestNode node : cluster.nodes) {
             node.process().kill();

@@ -5,6 +5,7 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.format.SuccessorClaims;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RecoveryCalls;
@@ -115,7 +116,8 @@ class ForkedHistoryTest extends ClusterFixture {
                 .filter(name -> new Branches(name, List.of()).tags().atOrAfter(before) == before)
                 .findFirst()
                 .orElseThrow();
-        archive.successorClaims(cluster.status().clusterId()).change(_ -> Optional.of(rival));
+        archive.successorClaims(cluster.status().clusterId())
+                .change(_ -> Optional.of(SuccessorClaims.Claim.of(rival, null)));
         next.call(new RecoveryCalls.DeclareSuccessor(false, true));
         pass(1);
 

@@ -17,6 +17,7 @@ import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.Extra;
 import io.stillframe.sim.cluster.RecoveryScenario;
+import io.stillframe.sim.cluster.RejoinScenario;
 import io.stillframe.sim.cluster.RepairScenario;
 import io.stillframe.sim.cluster.RepairScenario.SlowClocks;
 import io.stillframe.sim.cluster.ReplayScenario;
@@ -56,6 +57,8 @@ public enum Scenario {
     FREE,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
+    /** Two clusters that fail over to each other, each time beside a source that runs on. */
+    REJOIN,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
     CONTINUOUS,
     /** Whole nodes, of which so many are lost that ranges must be repaired. The lost nodes return. */
@@ -126,6 +129,7 @@ public enum Scenario {
             case CHECKPOINTS -> new LogScenario(simulator, true).run();
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
+            case REJOIN -> new RejoinScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case BORROW -> new BorrowScenario(simulator).run();
             case DELETION -> new DeletionScenario(simulator).run();

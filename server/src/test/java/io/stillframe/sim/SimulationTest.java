@@ -99,6 +99,11 @@ class SimulationTest {
     }
 
     @Test
+    void aFormerSourceStopsAndRejoinsExactlyThroughFaults() {
+        assertThat(eventsOf(Scenario.REJOIN, 2)).contains("failbacks", "sources that stopped by themselves");
+    }
+
+    @Test
     void standbysAndReplacementsAreExactThroughFaults() {
         assertThat(eventsOf(Scenario.RECOVERY, 20))
                 .contains(

@@ -4,7 +4,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,33 +15,53 @@ public record SuccessorClaims(Destination destination, String formerCluster) {
     private static final int FORMAT = 1;
     private static final int ATTEMPTS_MAX = 10;
 
-    record Claim(int format, @Nullable String successor) {}
+    /**
+     * One declaration, or its withdrawal.
+     *
+     * @param forkedAt the former cluster's time whose keys the successor took. Version 0.7.1 did not note it
+     */
+    public record Claim(
+            int format,
+            @Nullable String successor,
+            @Nullable Long forkedAt) {
+        public static final Claim NONE = new Claim(FORMAT, null, null);
 
-    /** Gives the successor after the change. */
-    public Optional<String> change(UnaryOperator<Optional<String>> change) {
-        Optional<String> present = Optional.empty();
-        int number = 1;
+        public static Claim of(String successor, @Nullable Long forkedAt) {
+            return new Claim(FORMAT, successor, forkedAt);
+        }
+    }
+
+    public record Numbered(int number, Claim claim) {}
+
+    /** The newest, if it is later than the one with this number. Otherwise that number with no claim. */
+    public Numbered newestAfter(int number) {
+        Numbered newest = new Numbered(number, Claim.NONE);
+        for (Claim claim; (claim = read(newest.number() + 1)) != null; ) {
+            newest = new Numbered(newest.number() + 1, claim);
+        }
+        return newest;
+    }
+
+    /** Adds the claim that the function gives for the present one, if any, and returns the one that stands afterwards. */
+    public Claim change(Function<Claim, Optional<Claim>> change) {
         for (int attempts = 0; attempts < ATTEMPTS_MAX; attempts++) {
-            for (Claim claim; (claim = read(number)) != null; number++) {
-                present = Optional.ofNullable(claim.successor());
-            }
-            Optional<String> next = change.apply(present);
-            if (next.equals(present)
+            Numbered present = newestAfter(0);
+            Optional<Claim> next = change.apply(present.claim());
+            if (next.isEmpty()
                     || destination.putIfAbsent(
-                            nameOf(number),
-                            CheckedJson.encode(new Claim(FORMAT, next.orElse(null))),
-                            Layout.MANIFESTS)) {
-                return next;
+                            nameOf(present.number() + 1), CheckedJson.encode(next.get()), Layout.MANIFESTS)) {
+                return next.orElse(present.claim());
             }
         }
-        throw new ArchiveException(nameOf(number) + " can be neither written nor read", true, null);
+        throw new ArchiveException(
+                "the next claim in " + Layout.HOLDS + "/ can be neither written nor read", true, null);
     }
 
     private @Nullable Claim read(int number) {
         try {
-            return CheckedJson.read(destination, nameOf(number), FORMAT, Claim.class);
+            return CheckedJson.read(destination, nameOf(number), FORMAT, Claim.class, "forked_at");
         } catch (DamagedRecord damage) {
-            return new Claim(FORMAT, "(" + nameOf(number) + " is damaged)");
+            return Claim.of("(" + nameOf(number) + " is damaged)", null);
         }
     }
 

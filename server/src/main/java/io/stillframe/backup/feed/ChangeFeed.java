@@ -1,6 +1,7 @@
 package io.stillframe.backup.feed;
 
 import io.stillframe.backup.admission.Admission;
+import io.stillframe.backup.api.RejoinCalls;
 import io.stillframe.backup.feed.ChangeReader.ReadStretches;
 import io.stillframe.environment.Knob;
 import io.stillframe.flow.MemoryBudget;
@@ -65,8 +66,9 @@ public final class ChangeFeed {
     public static void serve(Cluster cluster, Ranges ranges, Admission admission, MemoryBudget memory, Clock clock) {
         cluster.handle(ReadStretches.class, Role.NODE, new ChangeReader(cluster, ranges, admission)::answer);
         ChangeFeed feed = new ChangeFeed(cluster, memory, clock);
-        cluster.handle(ReadChanges.class, Role.READ, feed::answer);
-        cluster.handle(FindFeedStart.class, Role.NODE, start -> feed.answerUnread(start.call()));
+        cluster.handle(ReadChanges.class, Role.READ, call -> feed.answer(feed.unlessClosed(call)));
+        cluster.handle(RejoinCalls.ReadDropped.class, Role.ADMIN, call -> feed.answer(call.changes()));
+        cluster.handle(FindFeedStart.class, Role.NODE, start -> feed.answerUnread(feed.unlessClosed(start.call())));
     }
 
     private CompletableFuture<ChangePage> answer(ReadChanges call) {
@@ -81,18 +83,22 @@ public final class ChangeFeed {
         return filling.result;
     }
 
-    private FeedCursor startOf(ReadChanges call) {
-        Span span = call.span();
-        Validation.checkSpan(span);
-        if (call.limit() < 1 || call.from() < 0) {
-            throw new StillframeException(ErrorCode.ERR, "a feed's limit and its timestamp must be positive");
-        }
+    private ReadChanges unlessClosed(ReadChanges call) {
         FindSuccessor.Reply fence = cluster.settings().fence();
         if (fence != null && fence.closedBecause() != null) {
             throw new StillframeException(
                     ErrorCode.TOOOLD,
                     "the feed has ended, since this cluster is closed: " + fence.closedBecause()
                             + ". Scan the keys there, and start a feed from the scan's time");
+        }
+        return call;
+    }
+
+    private FeedCursor startOf(ReadChanges call) {
+        Span span = call.span();
+        Validation.checkSpan(span);
+        if (call.limit() < 1 || call.from() < 0) {
+            throw new StillframeException(ErrorCode.ERR, "a feed's limit and its timestamp must be positive");
         }
         if (call.cursor() == null) {
             cluster.tags().requireOwn(call.from());

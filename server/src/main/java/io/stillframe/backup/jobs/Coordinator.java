@@ -80,6 +80,13 @@ public final class Coordinator {
     public static Coordinator start(Term term, SavedSchedules schedules, Merger merger) {
         Coordinator coordinator = new Coordinator(term, schedules, merger);
         new JobDesk(term, coordinator, coordinator.store, coordinator.protections, coordinator.gate).open();
+        new RejoinDesk(
+                        term,
+                        coordinator,
+                        coordinator.store,
+                        new JobView(term, coordinator.store, coordinator.protections))
+                .open();
+        new SuccessorWatch(term, coordinator.store, coordinator.ledger, schedules).start();
         new SuccessorDesk(term, coordinator.store, coordinator.ledger).open();
         coordinator.ledger.clusterFence().start(coordinator.store, coordinator.ledger);
         term.leader().addWarnings(coordinator.gate::warnings);

@@ -27,6 +27,14 @@ public record Forks(Term term) {
         return branches().own();
     }
 
+    /** When it last opened with all of another cluster's keys, or 0. */
+    long bornAt() {
+        return own().filter(branch -> branch.cause() == Cause.RESTORE)
+                .mapToLong(Branch::openedAt)
+                .max()
+                .orElse(0);
+    }
+
     /** The other clusters that this one's branches have forked from. */
     Set<String> parents() {
         return branches().sources();

@@ -55,9 +55,7 @@ record Gate(Term term, JobStore store, Ledger ledger) {
     }
 
     List<String> warnings() {
-        boolean restoring =
-                store.unfinished().stream().anyMatch(job -> job.order().restoresAllKeys());
-        return ledger.isGated() && !restoring
+        return ledger.isGated() && !store.isRestoringAllKeys()
                 ? List.of("the cluster serves nothing until it has been restored, and no restore is running."
                         + " Run `stillframe init --restore URI` again")
                 : List.of();

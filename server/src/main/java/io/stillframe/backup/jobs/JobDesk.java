@@ -59,7 +59,7 @@ final class JobDesk {
         leader.handle(JobCalls.DryRunReplace.class, call -> start(orderFor(call.restore(), RestoreMode.DRY_RUN)));
         leader.handle(JobCalls.RestoreInto.class, call -> start(orderFor(call)));
         leader.handle(ImportCalls.StartImport.class, call -> start(ImportProcedure.orderFor(call, term, store)));
-        leader.handle(JobCalls.PromoteJob.class, call -> promote(find(call.job()), call.atOnce()));
+        leader.handle(JobCalls.PromoteJob.class, call -> promote(store.require(call.job()), call.atOnce()));
         leader.handle(JobCalls.RestoreCluster.class, this::restoreCluster);
         leader.handle(
                 JobCalls.StartFingerprint.class,
@@ -71,10 +71,10 @@ final class JobDesk {
                 JobCalls.RestoreSpan.class,
                 call -> start(orderFor(call.restore(), RestoreMode.FILL).within(drilled(call.span()))));
         leader.handle(JobCalls.ShowJob.class, call -> show(call.job()));
-        leader.handle(JobCalls.PauseJob.class, call -> setPaused(find(call.job()), true));
-        leader.handle(JobCalls.ResumeJob.class, call -> setPaused(find(call.job()), false));
-        leader.handle(JobCalls.CancelJob.class, call -> cancel(find(call.job())));
-        leader.handle(JobCalls.ShowCoverage.class, call -> completedFuture(coverage(find(call.job()))));
+        leader.handle(JobCalls.PauseJob.class, call -> setPaused(store.require(call.job()), true));
+        leader.handle(JobCalls.ResumeJob.class, call -> setPaused(store.require(call.job()), false));
+        leader.handle(JobCalls.CancelJob.class, call -> cancel(store.require(call.job())));
+        leader.handle(JobCalls.ShowCoverage.class, call -> completedFuture(coverage(store.require(call.job()))));
         leader.handle(
                 JobCalls.ListJobs.class,
                 _ -> completedFuture(new JobCalls.JobList(
@@ -190,7 +190,7 @@ final class JobDesk {
     }
 
     private CompletableFuture<JobInfo> afterChecks(long id, long sinceNanos) {
-        Job job = find(id);
+        Job job = store.require(id);
         PhaseRun run = coordinator.runOf(id);
         if (job.state() == JobState.FAILED && job.plan() instanceof Plan.Pending) {
             return Futures.failed(ErrorCode.ERR, String.valueOf(job.error()));
@@ -211,7 +211,13 @@ final class JobDesk {
     }
 
     private CompletableFuture<JobInfo> promote(Job job, boolean atOnce) {
-        if (job.order().mode() != RestoreMode.FOLLOW) {
+        if (job.order().mode() == RestoreMode.REJOIN && job.phase().isSteerable()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "job %d has yet to make this cluster a standby. Wait for that or, to serve the keys as they were, cancel it and run `stillframe reopen`"
+                            .formatted(job.id()));
+        }
+        if (!job.order().mode().follows()) {
             throw new StillframeException(
                     ErrorCode.ERR, "job " + job.id() + " is not a restore that was started with --follow");
         }
@@ -258,18 +264,10 @@ final class JobDesk {
     }
 
     private CompletableFuture<JobInfo> show(long id) {
-        return completedFuture(describe(find(id)));
+        return completedFuture(describe(store.require(id)));
     }
 
     private JobInfo describe(Job job) {
         return view.describe(job, coordinator.runOf(job.id()));
-    }
-
-    private Job find(long id) {
-        Job job = store.find(id);
-        if (job == null) {
-            throw new StillframeException(ErrorCode.ERR, "there is no job " + id + "; `job list` shows them");
-        }
-        return job;
     }
 }

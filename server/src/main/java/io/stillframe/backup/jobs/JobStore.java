@@ -6,6 +6,8 @@ import io.stillframe.backup.work.Totals;
 import io.stillframe.environment.Knob;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,6 +52,19 @@ final class JobStore {
 
     List<Job> unfinished() {
         return all().stream().filter(job -> !job.hasEnded()).toList();
+    }
+
+    boolean isRestoringAllKeys() {
+        return unfinished().stream().anyMatch(job -> job.order().restoresAllKeys());
+    }
+
+    /** For an id that an operator gave. */
+    Job require(long id) {
+        Job job = find(id);
+        if (job == null) {
+            throw new StillframeException(ErrorCode.ERR, "there is no job " + id + "; `job list` shows them");
+        }
+        return job;
     }
 
     @Nullable

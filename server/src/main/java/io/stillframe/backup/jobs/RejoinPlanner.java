@@ -3,11 +3,11 @@ package io.stillframe.backup.jobs;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
-import io.stillframe.archive.format.Configuration;
-import io.stillframe.backup.work.Strays;
+import io.stillframe.backup.api.RejoinCalls;
+import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.history.Break;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,60 +16,73 @@ import org.jspecify.annotations.Nullable;
 record RejoinPlanner(Term term, Ledger ledger, Inheritance inheritance) {
     private static final long MICROSECOND = 1000;
 
-    /** The newest state in the collection. */
-    private record Newest(
-            RestorePlan.Source source, long asOf, @Nullable Configuration configuration) {
-        static Newest in(Archive archive, String cluster, Order order) {
-            Archive.State state = archive.states().toFollow(cluster, order.acceptsIncomplete());
-            Chain chain = state.chain();
-            return new Newest(
-                    new RestorePlan.Source(chain.ids(), cluster, Strays.idOf(archive), state.mayLackKeys()),
-                    chain.asOf(),
-                    archive.configurationOf(chain));
-        }
-    }
-
-    /** Gives the job with its plan, about to fence. */
+    /** Gives the job with its plan, about to fence. An order that has its fork needs no collection, unless it must compare. */
     CompletableFuture<Job> prepare(Job job, PhaseRun run, RestoreFences fences) {
-        Order order = job.order();
-        Fork fork = requireNonNull(order.fork());
-        return fences.check().thenCompose(now -> {
-            Rejoin rejoin = new Rejoin(fork, wholeFrom(fork.forkedAt(), now));
-            if (rejoin.reachesFork()) {
-                return completedFuture(
-                        planned(job, reverting(fork, order.collection().id(), fences.afterBackups(now)), rejoin));
-            }
-            run.waitFor("the collection");
-            return term.archives()
-                    .call(order.collection(), archive -> Newest.in(archive, fork.successor(), order))
-                    .thenCompose(newest -> inherit(job, run, newest)
-                            .thenCompose(_ -> fences.check())
-                            .thenApply(later -> planned(
-                                    job, comparing(newest, fences.afterBackups(later)), new Rejoin(fork, later))));
-        });
+        Fork told = job.order().fork();
+        return fences.check()
+                .thenCompose(now -> told != null && wholeFrom(told.forkedAt(), now) == told.forkedAt()
+                        ? completedFuture(
+                                reverting(job, told, job.order().collection().id(), fences.afterBackups(now)))
+                        : fromCollection(job, run, fences));
     }
 
-    private CompletableFuture<?> inherit(Job job, PhaseRun run, Newest newest) {
-        if (!run.isStopped()) {
-            inheritance.expect(job, newest.configuration());
+    private CompletableFuture<Job> fromCollection(Job job, PhaseRun run, RestoreFences fences) {
+        run.waitFor("the collection");
+        String own = term.cluster().clusterId();
+        OpenCollection collection =
+                new OpenCollection(term.archives(), job.order().collection());
+        return collection
+                .call(archive -> RejoinSource.find(archive, job.order(), own))
+                .thenCompose(source -> inherit(job, run, source)
+                        .thenCompose(_ -> fences.check())
+                        .thenCompose(now -> {
+                            Fork fork = source.fork();
+                            if (source.isOfFirstSuccessor() && wholeFrom(fork.forkedAt(), now) == fork.forkedAt()) {
+                                return completedFuture(
+                                        reverting(job, fork, source.newest().collectionId(), fences.afterBackups(now)));
+                            }
+                            return collection
+                                    .call(archive -> source.referenceIn(archive, own))
+                                    .thenCombine(
+                                            fences.check(),
+                                            (reference, later) -> comparing(
+                                                    job, source, reference.orElse(null), fences.afterBackups(later)));
+                        }))
+                .whenComplete((_, _) -> collection.close());
+    }
+
+    /** A cluster that has been promoted since the fork is the later of the two, and the command has most likely gone to the wrong one. */
+    private CompletableFuture<?> inherit(Job job, PhaseRun run, RejoinSource source) {
+        if (source.fork().forkedAt() < ledger.forks().bornAt()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "this cluster has been promoted or restored since cluster %s took its place, so it has the later writes. Check --addr. If it is the source now, run `stillframe schedule resume ID --take-over` here"
+                            .formatted(source.fork().successor()));
         }
-        return ledger.forks().learnOf(requireNonNull(newest.source().cluster()), job.order(), newest.configuration());
+        if (!run.isStopped()) {
+            inheritance.expect(job, source.configuration());
+        }
+        return ledger.forks().learnOf(requireNonNull(source.newest().cluster()), job.order(), source.configuration());
     }
 
-    private static Job planned(Job job, RestorePlan plan, Rejoin rejoin) {
-        return job.with(plan.with(job.following()).rejoining(rejoin)).in(Phase.FENCING);
+    private static Job reverting(Job job, Fork fork, @Nullable String collectionId, long checkedAt) {
+        RestorePlan.Source source = new RestorePlan.Source(List.of(), fork.successor(), collectionId, false);
+        return planned(job, source, fork.bornAt(), checkedAt, new Rejoin(fork, fork.forkedAt(), unsaved(job, null)));
     }
 
-    private static RestorePlan reverting(Fork fork, @Nullable String collectionId, long checkedAt) {
-        return RestorePlan.of(
-                new RestorePlan.Source(List.of(), fork.successor(), collectionId, false),
-                fork.bornAt(),
-                new Closure.HoldingUpBackups(checkedAt),
-                Following.START);
+    private Job comparing(Job job, RejoinSource source, RejoinCalls.@Nullable Reference reference, long checkedAt) {
+        Fork fork = source.fork();
+        Rejoin rejoin = new Rejoin(fork, wholeFrom(fork.forkedAt(), checkedAt), unsaved(job, reference));
+        return planned(job, source.newest(), source.asOf(), checkedAt, rejoin);
     }
 
-    private static RestorePlan comparing(Newest newest, long checkedAt) {
-        return RestorePlan.of(newest.source(), newest.asOf(), new Closure.HoldingUpBackups(checkedAt), Following.START);
+    private static Rejoin.@Nullable Unsaved unsaved(Job job, RejoinCalls.@Nullable Reference reference) {
+        return job.order().fork() == null ? new Rejoin.Unsaved(0, reference) : null;
+    }
+
+    private static Job planned(Job job, RestorePlan.Source source, long asOf, long checkedAt, Rejoin rejoin) {
+        RestorePlan plan = RestorePlan.of(source, asOf, new Closure.HoldingUpBackups(checkedAt), job.following());
+        return job.with(plan.rejoining(rejoin)).in(Phase.FENCING);
     }
 
     /** The fork's time, or a later one if the versions since then do not lead back to the state that the successor took. */

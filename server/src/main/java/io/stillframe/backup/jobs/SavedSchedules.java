@@ -25,6 +25,9 @@ public interface SavedSchedules {
     /** How far the schedules have saved, by jobs or by rounds. It includes those that were dropped last. */
     List<Sighting> sightings();
 
+    /** The URIs of the schedules' second collections. */
+    List<String> copies();
+
     /** Another cluster makes the backups from now on. */
     void pauseAll();
 

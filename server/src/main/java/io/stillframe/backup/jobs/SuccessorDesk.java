@@ -5,10 +5,13 @@ import static java.util.function.Predicate.not;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.SuccessorClaims;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.jobs.Ledger.Source;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.history.Birth;
+import io.stillframe.history.Branches;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Origin;
@@ -58,7 +61,16 @@ final class SuccessorDesk {
                     ErrorCode.ERR,
                     "no restore of all keys is complete on this cluster, so it is the successor of none. Check --addr, wait for the restore, or promote the standby");
         }
-        return claim(row, call).thenApply(rival -> {
+        if (!call.undo() && (ledger.clusterFence().isClosed() || store.isRestoringAllKeys())) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "this cluster serves no keys, so it can take no other's place. Check --addr, and see `stillframe status`");
+        }
+        Location collection = collectionOf(row);
+        CompletableFuture<?> watched = collection != null && call.takeOver() && !call.force() && !call.undo()
+                ? new OwnerWatch(term, collection).requireNoneSeen()
+                : CompletableFuture.allOf();
+        return watched.thenCompose(_ -> claim(row, call)).thenApply(rival -> {
             if (rival.isPresent() && !call.undo()) {
                 throw new StillframeException(
                         ErrorCode.ERR,
@@ -82,17 +94,33 @@ final class SuccessorDesk {
     private CompletableFuture<Optional<String>> claim(Source row, RecoveryCalls.DeclareSuccessor call) {
         Location collection = collectionOf(row);
         String own = term.cluster().clusterId();
+        // A claim from before the former cluster last became the source has had its day.
+        long formerBornAt = new Branches(
+                        row.restoredFrom(), term.leader().settings().branches())
+                .birthBy(row.asOf())
+                .map(Birth::at)
+                .orElse(0L);
         List<String> rivals = new CopyOnWriteArrayList<>();
         CompletableFuture<Optional<String>> claimed = collection == null
                 ? Futures.failed(ErrorCode.ERR, "the collection that was restored is no longer on record")
                 : term.archives().call(collection, archive -> {
                     requireRestored(archive, collection, row.restoredFrom());
-                    return archive.successorClaims(row.restoredFrom()).change(present -> {
-                        present.filter(not(own::equals)).ifPresent(rivals::add);
-                        return call.undo()
-                                ? present.filter(not(own::equals))
-                                : present.filter(_ -> !call.takeOver()).or(() -> Optional.of(own));
-                    });
+                    SuccessorClaims.Claim standing = archive.successorClaims(row.restoredFrom())
+                            .change(present -> {
+                                if (call.undo()) {
+                                    return Optional.of(SuccessorClaims.Claim.NONE)
+                                            .filter(_ -> own.equals(present.successor()));
+                                }
+                                Optional<String> rival = Optional.ofNullable(present.successor())
+                                        .filter(not(own::equals))
+                                        .filter(_ -> present.forkedAt() == null || present.forkedAt() >= formerBornAt);
+                                rival.ifPresent(rivals::add);
+                                // Also over its own, since a former cluster that has been opened again heeds only later
+                                // claims.
+                                return Optional.of(SuccessorClaims.Claim.of(own, row.asOf()))
+                                        .filter(_ -> rival.isEmpty() || call.takeOver());
+                            });
+                    return Optional.ofNullable(standing.successor());
                 });
         return Futures.withTimeout(term.cluster().loop(), claimed, CLAIM_TIMEOUT, "the claim")
                 .thenApply(successor -> successor.filter(not(own::equals)))

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Rows that are read from a collection. */
 final class BackupRows implements RestoreRows {
     /** Counts for a row's objects and framing, so that a chunk of tiny rows is not huge. */
-    private static final int ROW_OVERHEAD_BYTES = 32;
+    static final int ROW_OVERHEAD_BYTES = 32;
 
     private final Blocking blocking;
     private final Supplier<VersionSource> open;

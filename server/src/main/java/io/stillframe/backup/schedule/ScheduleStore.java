@@ -127,6 +127,13 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
+    public List<String> copies() {
+        return all().stream()
+                .flatMap(schedule -> Stream.ofNullable(schedule.policy().copy().uri()))
+                .toList();
+    }
+
+    @Override
     public void pauseAll() {
         all().stream().filter(schedule -> !schedule.paused()).forEach(schedule -> save(schedule.withPaused(true)));
     }

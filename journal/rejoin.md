@@ -1,0 +1,39 @@
+# A former source becomes a standby
+
+**The problem.** After a failover, the only way back was to erase the former source and copy everything: 40 TB, to undo a few seconds of writes.
+Those writes had been acknowledged, and were erased with it.
+
+**The design.** It is a rollback of all keys that stays closed. The successor's ledger says that its keys at its birth B were the former source's at T.
+So the former source reverts to T from its own history, which reads only what has changed, and is then a standby that has reached B. The job changes its mode to
+`FOLLOW` at that point, so no rule about standbys needed a second case. A switchover uses the same job, and tells it the fork.
+
+Until then the job is undone as a rollback is. A failure or a cancel leaves the keys as they were, where a standby's would erase them.
+
+| The history since T | The keys | The file |
+|---|---|---|
+| Is whole | Revert | A change feed from T |
+| Is whole, but the successor has been replaced too | Compare with the newest backup | The same |
+| Has been collected, or a repair broke it, or a restore was running at T | Compare | The rows at the oldest retained time that are stamped after T, the keys that only the backups have, and then a feed |
+
+The third case of a break is easy to miss. A backup beside a restore has none of its rows, although some are stamped before T. A revert would keep those, and a
+feed would not list them.
+
+## Listing what is dropped
+
+| Option | Why it lost |
+|---|---|
+| Read the feed while the cluster serves, and then fence | Writes in between are dropped unseen |
+| Raise the job's fence, and list behind it | Feeds stop at a job's fence. It would take a second reader of all versions, with the feed's rules for undone loads and repairs again |
+| Have the nodes write the list to the collection | The file is to be on the operator's machine, and a standby may write only holds |
+| **Close the cluster, list as a feed, and raise the job's fence on the command's word** | The cluster's fence breaks no history, so the feed works unchanged. The job exists from the start, which keeps the history and shuts out other loads and `reopen` |
+
+These were reasoned, and only the last was built. Its price is that a cancel leaves the cluster closed. That is the safer end for a cluster that has a successor.
+
+Beyond the retention, values still have their timestamps, so only deletes need a reference. The best is the former source's own backup at T. If that has been pruned, the successor's rows
+that are stamped up to its birth stand in. A key that one side deleted long ago and the other has overwritten then leaves no trace anywhere.
+Any node compares a part, and keeps nothing between pages, so the command spreads the work and survives a node's loss.
+
+## Refusing the wrong cluster
+
+Sent to the successor by mistake, the command would drop all business since the failover. The ledgers allow that direction too, since a promoted standby could revert to its own birth. It is refused instead:
+the collection's owner must descend from this cluster, by a fork that is no earlier than this cluster's last birth. So a standby that was promoted for a drill still needs a full copy.

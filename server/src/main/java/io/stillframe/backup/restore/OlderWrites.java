@@ -1,0 +1,138 @@
+package io.stillframe.backup.restore;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.ReadAheadShares;
+import io.stillframe.backup.api.RejoinCalls.Older;
+import io.stillframe.backup.api.RejoinCalls.OlderPage;
+import io.stillframe.backup.api.RejoinCalls.ReadOlder;
+import io.stillframe.backup.api.RejoinCalls.Reference;
+import io.stillframe.backup.work.Archives;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Trouble;
+import io.stillframe.flow.MemoryBudget;
+import io.stillframe.meta.Cluster;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Validation;
+import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Finds a former source's writes since its fork when its history no longer reaches that. A value still has its timestamp.
+ * A delete may have left nothing, and shows only as a key that the backups have. It keeps nothing between pages.
+ */
+public final class OlderWrites {
+    private static final int STEP_BYTES = 1 << 20;
+
+    /** Each page opens the backups anew, so it goes on for this long if it finds little. */
+    private static final Duration PAGE_TIME = Duration.ofSeconds(3);
+
+    /** As much as a lane that compares holds, and the page. */
+    private static final long MEMORY_BYTES = 8 << 20;
+
+    private final Older older;
+    private final SideBySide sides;
+    private final Loop loop;
+    private final long endNanos;
+    private final List<Version> found = new ArrayList<>();
+    private long foundBytes;
+
+    private OlderWrites(Older older, SideBySide sides, Loop loop) {
+        this.older = older;
+        this.sides = sides;
+        this.loop = loop;
+        endNanos = loop.nanoTime() + PAGE_TIME.toNanos();
+    }
+
+    public static void serve(
+            Cluster cluster,
+            Archives archives,
+            Function<Request, CompletableFuture<Response>> sender,
+            MemoryBudget memory) {
+        cluster.handle(ReadOlder.class, Role.ADMIN, call -> {
+            Validation.checkSpan(call.span());
+            RestoreRows stored = StoredRows.at(
+                    new Fence(sender, call.older().job()),
+                    call.span(),
+                    call.older().at());
+            return Futures.on(cluster.loop(), memory.reserve(MEMORY_BYTES))
+                    .thenCompose(room ->
+                            Futures.attempt(() -> read(call, stored, archives)).whenComplete((_, _) -> room.close()))
+                    .exceptionallyCompose(failure -> {
+                        Trouble trouble = Trouble.of(failure);
+                        return Futures.failed(
+                                trouble.fatal() ? ErrorCode.ERR : ErrorCode.UNAVAILABLE, trouble.reason());
+                    });
+        });
+    }
+
+    private static CompletableFuture<OlderPage> read(ReadOlder call, RestoreRows stored, Archives archives) {
+        Older older = call.older();
+        Reference reference = older.reference();
+        if (reference == null) {
+            return new OlderWrites(older, new SideBySide(RestoreRows.NONE, stored), archives.loop()).fillPage();
+        }
+        Location location = Location.parse(older.uri(), older.keyFile());
+        CompletableFuture<Archive> opened = archives.open(location);
+        return opened.thenCompose(archive -> {
+                    RestoreRows saved = new BackupRows(
+                            archives.blocking(location),
+                            () -> archive.liveKeys(
+                                    archive.chain(reference.chain(), reference.asOf()),
+                                    call.span(),
+                                    ReadAheadShares.bytesLeast(reference.chain().size())));
+                    return new OlderWrites(older, new SideBySide(saved, stored), archives.loop()).fillPage();
+                })
+                .whenComplete((_, _) -> archives.close(location, opened));
+    }
+
+    private CompletableFuture<OlderPage> fillPage() {
+        return sides.next(STEP_BYTES)
+                .thenComposeAsync(
+                        stretch -> {
+                            compare(stretch);
+                            boolean ends = stretch.resume() == null
+                                    || foundBytes >= STEP_BYTES
+                                    || loop.nanoTime() - endNanos >= 0;
+                            return ends ? completedFuture(new OlderPage(found, stretch.resume())) : fillPage();
+                        },
+                        loop);
+    }
+
+    private void compare(SideBySide.Stretch stretch) {
+        long inheritedThrough =
+                older.reference() == null ? 0 : older.reference().inheritedThrough();
+        Map<Key, Version> atFork = new LinkedHashMap<>();
+        stretch.saved().stream()
+                .filter(row -> row.timestamp() <= inheritedThrough && !Version.hasExpired(row.expires(), older.at()))
+                .forEach(row -> atFork.put(row.key(), row));
+        for (Version row : stretch.stored()) {
+            Version before = atFork.remove(row.key());
+            // The rows of a restore that was under way at the fork, and those after a repair, can have earlier
+            // timestamps.
+            boolean differs = before == null ? inheritedThrough == Reference.OF_THE_FORK : !before.hasSameContent(row);
+            if (differs || row.timestamp() > older.forkedAt()) {
+                add(row);
+            }
+        }
+        atFork.keySet().forEach(key -> add(new Version(key, older.at(), null)));
+    }
+
+    private void add(Version version) {
+        found.add(version);
+        foundBytes += version.logicalBytes() + BackupRows.ROW_OVERHEAD_BYTES;
+    }
+}

@@ -1,0 +1,238 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.URI;
+import static io.stillframe.backup.TestCluster.key;
+import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.api.RejoinCalls;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Version;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A former source becomes its successor's standby, without a copy. */
+class RejoinTest extends FailoverFixture {
+
+    @Test
+    void itSavesEveryLaterVersionReadsNoFullAndIsPromotedWithTheSuccessorsKeys() {
+        List<Version> lost = writeOn(cluster);
+        next.write(List.of(key(1), key(20), key(200)), 10);
+        JobInfo own = takeOver(next);
+        Set<String> read = new HashSet<>();
+        destination.beforeEachCall((_, name) -> read.add(name));
+
+        RejoinCalls.Rejoining begun = beginRejoin(cluster);
+        assertThat(serves(cluster)).isFalse();
+        assertThat(begun.dropped().older()).isNull();
+        assertThat(read(cluster, begun)).containsExactlyInAnyOrderElementsOf(lost);
+        JobInfo job = confirm(cluster, begun);
+        next.write(List.of(key(21)), -1);
+        next.completed(next.startIncremental());
+
+        assertThat(promote(cluster, job).asOf()).isGreaterThan(own.asOf());
+        assertThat(cluster.contents()).isEqualTo(next.contents());
+        assertThat(read)
+                .filteredOn(name -> name.startsWith("data/"))
+                .isNotEmpty()
+                .noneMatch(name -> name.contains(full.id()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void beyondItsRetentionItSavesEachKeysLastWriteAndComparesEveryKey(boolean forkIsDeleted) {
+        cluster.set("history.retention", "5s");
+        List<Version> lost = writeOn(cluster);
+        next.write(List.of(key(1), key(20), key(200)), 10);
+        takeOver(next);
+        pass(30);
+        if (forkIsDeleted) {
+            next.completed(next.startFull());
+            deleteTheFormerBackups();
+        }
+        Version recent = put(cluster, key(1));
+
+        RejoinCalls.Rejoining begun = beginRejoin(cluster);
+        assertThat(begun.dropped().older().reference().inheritedThrough() == RejoinCalls.Reference.OF_THE_FORK)
+                .isNotEqualTo(forkIsDeleted);
+        pass(30);
+        assertThat(read(cluster, begun))
+                .containsExactlyInAnyOrder(
+                        lost.get(1),
+                        lost.get(2),
+                        new Version(key(15), begun.dropped().from(), null),
+                        recent);
+
+        promote(cluster, confirm(cluster, begun));
+        assertThat(cluster.contents()).isEqualTo(next.contents());
+    }
+
+    @Test
+    void nothingIsDroppedUntilTheCommandSaysSoAndAnotherCommandMayGoOn() {
+        List<Version> lost = writeOn(cluster);
+        List<Version> before = cluster.contents();
+        takeOver(next);
+        RejoinCalls.Rejoining begun = beginRejoin(cluster);
+        cluster.nodes.forEach(TestNode::cutPower);
+        cluster.nodes.forEach(TestNode::start);
+        pass(60);
+
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("repeat it"));
+        assertThatThrownBy(
+                        () -> cluster.call(new JobCalls.PromoteJob(begun.job().job(), true)))
+                .hasMessageContaining("has yet to");
+        assertThatThrownBy(() -> cluster.call(new RecoveryCalls.Reopen())).hasMessageContaining("standby");
+        RejoinCalls.Rejoining again = beginRejoin(cluster);
+        assertThat(again.job().job()).isEqualTo(begun.job().job());
+        assertThat(read(cluster, again)).containsExactlyInAnyOrderElementsOf(lost);
+
+        cancelAndReopen(begun.job());
+        assertThat(cluster.contents()).isEqualTo(before);
+        assertThatThrownBy(() -> confirm(cluster, begun)).hasMessageContaining("does not wait");
+    }
+
+    @Test
+    void aCancelInTheMiddleOfTheComparisonBringsTheKeysBack() {
+        cluster.set("history.retention", "5s");
+        cluster.set("restore.rate", "4KiB");
+        next.load(40, 5000);
+        takeOver(next);
+        pass(30);
+        List<Version> before = cluster.contents();
+        JobInfo job = confirm(cluster, beginRejoin(cluster));
+
+        cluster.until(job, shown -> shown.progress() > 0 && shown.progress() < 1);
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("making this cluster a standby"));
+        cancelAndReopen(job);
+        assertThat(cluster.contents()).isEqualTo(before);
+    }
+
+    @Test
+    void theRolesCanBeSwappedAgainAndAgain() {
+        TestCluster former = cluster;
+        TestCluster successor = next;
+        for (int turn = 0; turn < 4; turn++) {
+            Version lost = put(former, key(turn));
+            put(successor, key(100 + turn));
+            successor.call(new RecoveryCalls.DeclareSuccessor(false));
+            takeOver(successor);
+            List<Version> wanted = successor.contents();
+            RejoinCalls.Rejoining begun = beginRejoin(former);
+            assertThat(read(former, begun)).containsExactly(lost);
+            promote(former, confirm(former, begun));
+            pass(15);
+            assertThat(former.contents()).isEqualTo(wanted);
+            successor = former;
+            former = successor == cluster ? next : cluster;
+        }
+    }
+
+    @Test
+    void itFollowsASuccessorsSuccessor() {
+        List<Version> lost = writeOn(cluster);
+        put(next, key(100));
+        takeOver(next);
+        TestCluster third = anotherCluster("c", 1);
+        promote(
+                third,
+                third.call(new JobCalls.StartStandby(new JobCalls.StartRestore(
+                        1, URI, null, NEWEST, Key.EMPTY, next.status().clusterId()))));
+        put(third, key(101));
+        takeOver(third);
+
+        RejoinCalls.Rejoining begun = beginRejoin(cluster);
+        assertThat(read(cluster, begun)).containsExactlyInAnyOrderElementsOf(lost);
+        promote(cluster, confirm(cluster, begun));
+        assertThat(cluster.contents()).isEqualTo(third.contents());
+    }
+
+    @Test
+    void theRowsOfARestoreThatRanAtTheForkAreDroppedToo() {
+        cluster.set("restore.rate", "4KiB");
+        cluster.load(40, 5000);
+        cluster.completed(cluster.startIncremental());
+        JobInfo into = cluster.call(new JobCalls.RestoreInto(
+                new JobCalls.StartRestore(99, URI, null, NEWEST, Key.of("key/")), Key.of("old/")));
+        cluster.until(into, shown -> shown.versions() > 0);
+        cluster.completed(cluster.startIncremental());
+        TestCluster third = anotherCluster("c", 1);
+        promote(third, third.startStandby());
+        cluster.hurry(into);
+        takeOver(third);
+
+        RejoinCalls.Rejoining begun = beginRejoin(cluster);
+        assertThat(read(cluster, begun)).hasSize(40);
+        promote(cluster, confirm(cluster, begun));
+        assertThat(cluster.contents()).isEqualTo(third.contents()).hasSize(40);
+    }
+
+    @Test
+    void theWrongClusterRefusesAndServesOn() {
+        assertRefuses(cluster, "no other cluster has taken the collection over");
+        assertRefuses(next, "do not show that it took this one's place");
+        takeOver(next);
+        assertRefuses(next, "no other cluster has taken the collection over");
+        assertRefuses(anotherCluster("c", 1), "do not show that it took this one's place");
+
+        JobInfo job = confirm(cluster, beginRejoin(cluster));
+        assertThatThrownBy(() -> beginRejoin(cluster)).hasMessageContaining("is a standby already");
+        promote(cluster, job);
+        assertRefuses(cluster, "has been promoted or restored since");
+    }
+
+    @Test
+    void itsSchedulesWaitForItsPromotion() {
+        long schedule = cluster.call(new ScheduleCalls.CreateSchedule(1, URI, null, "0 0 29 2 *", null, 0))
+                .schedule();
+        takeOver(next);
+        JobInfo job = cluster.until(confirm(cluster, beginRejoin(cluster)), shown -> shown.lagSeconds() != null);
+
+        assertThat(cluster.call(new ScheduleCalls.ListSchedules()).schedules())
+                .singleElement()
+                .matches(ScheduleCalls.ScheduleInfo::paused);
+        promote(cluster, job);
+        assertThat(cluster.call(new ScheduleCalls.ResumeSchedule(schedule, true, true))
+                        .paused())
+                .isFalse();
+    }
+
+    private void deleteTheFormerBackups() {
+        archive.deletions().delete(Set.of(full.id()), Long.MAX_VALUE, Runnable::run);
+    }
+
+    private void assertRefuses(TestCluster some, String reason) {
+        assertThat(beginRejoin(some).job().error()).contains(reason);
+        assertThat(serves(some)).isTrue();
+    }
+
+    private void cancelAndReopen(JobInfo job) {
+        cluster.call(new JobCalls.CancelJob(job.job()));
+        assertThat(cluster.ended(job).state()).isEqualTo(JobState.CANCELLED);
+        assertThat(serves(cluster)).isFalse();
+        cluster.call(new RecoveryCalls.Reopen());
+    }
+
+    /** Two changes of a key, a new key and a delete. */
+    private List<Version> writeOn(TestCluster former) {
+        return List.of(
+                put(former, key(1)),
+                put(former, key(1)),
+                put(former, key(100)),
+                new Version(key(15), former.await(() -> former.client.delete(key(15))), null));
+    }
+
+    private Version put(TestCluster some, Key key) {
+        byte[] value = {(byte) simulator.random().nextInt()};
+        return new Version(key, some.await(() -> some.client.put(key, value)), value);
+    }
+}
