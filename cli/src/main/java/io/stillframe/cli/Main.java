@@ -61,6 +61,7 @@ public final class Main {
         commands.put("node", () -> new NodeCommands());
         commands.put("init", () -> new InitCommand());
         commands.put("declare-successor", () -> new DeclareSuccessorCommand());
+        commands.put("switchover", () -> new SwitchoverCommand());
         commands.put("reopen", () -> new ReopenCommand());
         commands.put("status", () -> new StatusCommand());
         commands.put("get", () -> new DataCommands.Get());

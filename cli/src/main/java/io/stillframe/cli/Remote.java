@@ -1,5 +1,6 @@
 package io.stillframe.cli;
 
+import io.stillframe.backup.switchover.Switchover;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.machine.NettyEnvironment;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +127,10 @@ final class Remote implements AutoCloseable {
 
     CompletableFuture<Admin.Description> describe(String address) {
         return caller.call(address, new Admin.Describe(), DESCRIBE_TIMEOUT);
+    }
+
+    Switchover.Result switchOver(List<String> to, Consumer<Switchover.Step> onStep) {
+        return Futures.await(Switchover.run(environment, loop, addresses, to, onStep));
     }
 
     AsyncClient client() {

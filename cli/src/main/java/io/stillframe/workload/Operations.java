@@ -1,5 +1,7 @@
 package io.stillframe.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -127,7 +129,7 @@ final class Operations {
                         if (failure != null) {
                             onFailed(target, writeId, failure);
                         } else if (timestamp.isPresent()) {
-                            onSwapped(target, found.timestamp(), timestamp.getAsLong(), writeId);
+                            onSwapped(target, found, timestamp.getAsLong(), writeId);
                         }
                     });
         });
@@ -169,10 +171,14 @@ final class Operations {
         }
     }
 
-    private void onSwapped(Target target, long expected, long timestamp, long writeId) {
-        long between = run.acknowledged.newest(target.number()).timestamp();
+    private void onSwapped(Target target, Version found, long timestamp, long writeId) {
+        Known newest = run.acknowledged.newest(target.number());
+        long expected = found.timestamp();
+        long between = newest.timestamp();
         onWritten(target, timestamp, writeId);
-        if (between > expected && between < timestamp) {
+        if (between > expected
+                && between < timestamp
+                && newest.writeId() != Values.writeId(requireNonNull(found.value()))) {
             throw new WrongAnswer(
                     target.key(), "passed for unchanged since " + expected + ", but changed at " + between);
         }
@@ -203,7 +209,8 @@ final class Operations {
         }
         if (found.timestamp() > before.timestamp()) {
             run.acknowledged.onRead(target.number(), found.timestamp(), writeId);
-        } else if (found.timestamp() < before.timestamp()) {
+        } else if (found.timestamp() < before.timestamp() && writeId != before.writeId()) {
+            // The same write may have a version of its own in each cluster of a switchover.
             throw new WrongAnswer(
                     target.key(),
                     "is stale: it is from " + found.timestamp() + ", after " + before.timestamp() + " had been seen");

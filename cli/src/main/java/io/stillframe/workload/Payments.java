@@ -2,6 +2,7 @@ package io.stillframe.workload;
 
 import io.stillframe.protocol.Key;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,12 +40,23 @@ final class Payments {
         if (inserted.isEmpty()) {
             return insertNew(driver);
         }
-        Payment payment = takeAny();
-        return driver.deleteIfVersion(keyOf(payment), payment.timestamp()).thenAccept(timestamp -> {
-            if (timestamp.isEmpty()) {
-                throw new WrongAnswer(keyOf(payment), "has lost its version from " + payment.timestamp());
-            }
-        });
+        return delete(driver, takeAny());
+    }
+
+    /** A switchover gives the payment another version, with the same value. */
+    private CompletableFuture<Void> delete(Driver driver, Payment payment) {
+        Key key = keyOf(payment);
+        return driver.deleteIfVersion(key, payment.timestamp())
+                .thenCompose(timestamp -> timestamp.isPresent()
+                        ? CompletableFuture.allOf()
+                        : driver.get(key).thenCompose(found -> {
+                            if (found.timestamp() == payment.timestamp()
+                                    || found.timestamp() == Driver.NO_TIMESTAMP
+                                    || !Arrays.equals(found.value(), valueOf(payment))) {
+                                throw new WrongAnswer(key, "has lost its version from " + payment.timestamp());
+                            }
+                            return delete(driver, new Payment(payment.account(), payment.writeId(), found.timestamp()));
+                        }));
     }
 
     CompletableFuture<?> credit(Driver driver) {

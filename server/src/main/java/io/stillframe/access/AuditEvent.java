@@ -41,6 +41,10 @@ public record AuditEvent(
 
     /** Administrators' calls that change nothing, or are small steps of a job whose start is logged. Commands repeat them often. */
     private static final Set<String> ROUTINE = Set.of(
+            "DescribeSite",
+            "HoldSwitchover",
+            "LoadRelayed",
+            "ReadNewestChanges",
             "ListJobs",
             "ListSavedUnsettled",
             "ListSchedules",

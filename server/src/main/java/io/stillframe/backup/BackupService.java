@@ -27,6 +27,7 @@ import io.stillframe.backup.repair.RepairDesk;
 import io.stillframe.backup.restore.Loader;
 import io.stillframe.backup.restore.OlderWrites;
 import io.stillframe.backup.schedule.Scheduler;
+import io.stillframe.backup.switchover.SwitchoverService;
 import io.stillframe.backup.tasks.TaskHost;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
@@ -143,6 +144,7 @@ public final class BackupService implements AutoCloseable {
                 environment.newRandom());
         work = new WorkHost(cluster, (kind, assignment) -> newWorker(kind, assignment, ranges));
         SecondReadings.serve(cluster, ranges, admission);
+        SwitchoverService.serve(cluster, sender);
         ChangeSurvey.serve(cluster, ranges);
         RepairDesk.serve(cluster, ranges, transfers);
         DestinationCheck.serve(cluster, transfers);
@@ -206,6 +208,7 @@ public final class BackupService implements AutoCloseable {
                 .forEach(Json::prepare);
         WorkHost.CALL_TYPES.forEach(Json::prepare);
         Loader.CALL_TYPES.forEach(Json::prepare);
+        SwitchoverService.rehearse();
     }
 
     @Override

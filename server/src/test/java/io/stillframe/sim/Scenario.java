@@ -21,6 +21,7 @@ import io.stillframe.sim.cluster.RejoinScenario;
 import io.stillframe.sim.cluster.RepairScenario;
 import io.stillframe.sim.cluster.RepairScenario.SlowClocks;
 import io.stillframe.sim.cluster.ReplayScenario;
+import io.stillframe.sim.cluster.SwitchoverScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
 import java.util.Locale;
@@ -59,6 +60,8 @@ public enum Scenario {
     RECOVERY,
     /** Two clusters that fail over to each other, each time beside a source that runs on. */
     REJOIN,
+    /** Two clusters that switch over and back, while the command, a node or the network fails at some step. */
+    SWITCHOVER,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
     CONTINUOUS,
     /** Whole nodes, of which so many are lost that ranges must be repaired. The lost nodes return. */
@@ -130,6 +133,7 @@ public enum Scenario {
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case REJOIN -> new RejoinScenario(simulator).run();
+            case SWITCHOVER -> new SwitchoverScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case BORROW -> new BorrowScenario(simulator).run();
             case DELETION -> new DeletionScenario(simulator).run();

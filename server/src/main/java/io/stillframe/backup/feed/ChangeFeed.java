@@ -69,12 +69,22 @@ public final class ChangeFeed {
         cluster.handle(ReadChanges.class, Role.READ, call -> feed.answer(feed.unlessClosed(call)));
         cluster.handle(RejoinCalls.ReadDropped.class, Role.ADMIN, call -> feed.answer(call.changes()));
         cluster.handle(FindFeedStart.class, Role.NODE, start -> feed.answerUnread(feed.unlessClosed(start.call())));
+        cluster.handle(NewestChanges.ReadNewestChanges.class, Role.ADMIN, feed::answerNewest);
     }
 
     private CompletableFuture<ChangePage> answer(ReadChanges call) {
         Filling filling = new Filling(new PageDraft(startOf(call), call.limit()), call);
         filling.advance();
         return filling.result;
+    }
+
+    private CompletableFuture<NewestChanges.Page> answerNewest(NewestChanges.ReadNewestChanges call) {
+        Validation.checkSpan(call.span());
+        if (call.from() < clock.oldest().getAsLong()) {
+            throw new StillframeException(ErrorCode.TOOOLD, "the changes since then are no longer retained");
+        }
+        return reserve(NewestChanges.BYTES_MAX)
+                .thenCompose(room -> new NewestChanges(cluster, call).read().whenComplete((_, _) -> room.close()));
     }
 
     private CompletableFuture<ChangePage> answerUnread(ReadChanges call) {

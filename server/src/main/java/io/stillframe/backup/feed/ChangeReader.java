@@ -2,6 +2,7 @@ package io.stillframe.backup.feed;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.feed.Reading.Known;
 import io.stillframe.backup.feed.Reading.Ready;
@@ -46,8 +47,15 @@ final class ChangeReader {
      * Asks for the versions up to {@code to} in stretches that each lie in one range, in key order.
      *
      * @param mayOverflow whether the first version is wanted even if it is larger than {@code bytes}
+     * @param urgent whether it waits only for a slot, and for no rate
      */
-    record ReadStretches(List<Stretch> stretches, long to, int versions, int bytes, boolean mayOverflow)
+    record ReadStretches(
+            List<Stretch> stretches,
+            long to,
+            int versions,
+            int bytes,
+            boolean mayOverflow,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean urgent)
             implements Call<Findings> {}
 
     /** For as many of the first stretches as the limits allowed. None, if the node's exports are held back. */
@@ -140,6 +148,11 @@ final class ChangeReader {
         long leftNanos = endNanos - loop.nanoTime();
         if (!reading.wantsPermit() || leftNanos <= 0) {
             return completedFuture(reading.finish());
+        }
+        if (reading.isUrgent()) {
+            return admission
+                    .submitPaid(data, reading::readWith)
+                    .thenCompose(goesOn -> goesOn ? read(reading, endNanos) : completedFuture(reading.finish()));
         }
         admission.setRate(JOB, RATE);
         CompletableFuture<Boolean> turn = admission.submit(JOB, reading::readWith);

@@ -101,8 +101,8 @@ final class Gathering {
         Stretch first = stretches.getFirst();
         shares.forEach((node, share) -> {
             boolean isFirst = share.stretches().getFirst().equals(first);
-            ReadStretches call =
-                    new ReadStretches(share.stretches(), page.cursor.to(), page.versionsLeft(), bytes, isFirst);
+            ReadStretches call = new ReadStretches(
+                    share.stretches(), page.cursor.to(), page.versionsLeft(), bytes, isFirst, page.isUrgent());
             cluster.call(node, call, TIMEOUT).whenComplete(Futures.into(share.answer()));
         });
         return collect();

@@ -29,11 +29,32 @@ final class PageDraft {
     private final List<Version> versions = new ArrayList<>();
     private int bytes;
     private boolean full;
+    private boolean urgent;
+    private boolean passedClosedKeys;
 
     PageDraft(FeedCursor cursor, int limit) {
         this.cursor = cursor;
         this.limit = Math.min(limit, VERSIONS_MAX);
         bytesMax = Math.clamp((long) limit * BYTES_PER_VERSION, BYTES_MIN, Limits.VALUE_BYTES_MAX);
+    }
+
+    /** One that no rate holds back. */
+    static PageDraft urgent(FeedCursor cursor, int limit) {
+        PageDraft draft = new PageDraft(cursor, limit);
+        draft.urgent = true;
+        return draft;
+    }
+
+    boolean isUrgent() {
+        return urgent;
+    }
+
+    boolean hasPassedClosedKeys() {
+        return passedClosedKeys;
+    }
+
+    List<Version> versions() {
+        return versions;
     }
 
     boolean isEmpty() {
@@ -90,6 +111,7 @@ final class PageDraft {
         return switch (finding) {
             case Finding.Closed(Span closed) -> {
                 cursor.movePast(closed);
+                passedClosedKeys = true;
                 yield !closed.endsBefore(keys);
             }
             case Finding.Changes(List<Version> found, Cursor resume, long unknownRepairsFrom) -> {

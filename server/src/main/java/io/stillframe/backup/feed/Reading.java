@@ -54,6 +54,10 @@ final class Reading {
         bytesLeft = call.bytes();
     }
 
+    boolean isUrgent() {
+        return call.urgent();
+    }
+
     boolean wantsPermit() {
         return nextToRead() != null;
     }

@@ -116,6 +116,10 @@ public final class Coordinator {
         return ledger;
     }
 
+    public Relays relays() {
+        return new Relays(term, this, store, inheritance);
+    }
+
     public ChainsAfterRepair chains() {
         return chains;
     }
@@ -218,7 +222,7 @@ public final class Coordinator {
         save(job.with(outcome).in(procedure(job).afterGivingUp(job.phase())));
     }
 
-    private void save(Job job, Changes changes) {
+    void save(Job job, Changes changes) {
         protections.apply(job, changes);
         PhaseRun run = runs.remove(job.id());
         if (run != null) {

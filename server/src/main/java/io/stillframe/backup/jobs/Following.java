@@ -51,6 +51,8 @@ public record Following(
         REVERSAL,
         /** Deletes the keys that had expired by its time, which this cluster's time has yet to reach. The keys stay exact. */
         EXPIRY,
+        /** Takes the rows that a switchover brings. See {@link Relays}. */
+        RELAY,
         /** The last try failed, so the round must be planned again, or be undone. */
         UNPLANNED
     }

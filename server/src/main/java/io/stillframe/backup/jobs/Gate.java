@@ -13,6 +13,12 @@ record Gate(Term term, JobStore store, Ledger ledger) {
 
     /** Any other job would back up nothing, or load keys that nobody could read. */
     void requireAllowed(Order order) {
+        ClusterFence fence = ledger.clusterFence();
+        if ((fence.isPaused() || fence.isClosed()) && order.kind().loadsKeys() && !order.restoresAllKeys()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "this cluster is paused or closed, so nobody would get those keys; see `stillframe status`");
+        }
         if (order.mode() == RestoreMode.REJOIN && !term.cluster().has(Feature.REJOINING)) {
             throw Feature.REJOINING.refusal();
         }

@@ -82,11 +82,22 @@ final class Standby {
         if (following.promotion() == Promotion.AT_ONCE) {
             return openAtOnce(job, run, round);
         }
+        if (round != null && round.way() == Way.RELAY) {
+            run.waitFor("a switchover to relay its source's last writes");
+            return following.promotion() == Promotion.NONE
+                    ? new CompletableFuture<>()
+                    : completedFuture(job.with(following.beginning(reversalOf(job))));
+        }
         CompletableFuture<Job> next =
                 round == null || round.way() == Way.UNPLANNED ? awaitRound(job, run) : apply(job, run, round);
         return next.exceptionallyCompose(failure -> Defects.isDefect(failure)
                 ? CompletableFuture.failedFuture(failure)
                 : Futures.delay(term.cluster().loop(), POLL_PAUSE).thenCompose(_ -> afterFailure(job, failure)));
+    }
+
+    /** After which it goes on following. */
+    static Round reversalOf(Job job) {
+        return new Round(Way.REVERSAL, List.of(), job.asOf(), false);
     }
 
     /** A backup that is refused may be one that a later key opens, which this cluster may have been given already. */
@@ -172,7 +183,7 @@ final class Standby {
                 new Work.Replace(fence.token(), location, round.chain(), round.asOf(), Request.LATEST, false);
             case REVERSAL -> new Work.Revert(fence.token(), plan.baselineAt());
             case EXPIRY -> new Work.Expire(fence.token(), round.asOf());
-            case UNPLANNED -> throw Invariants.broken("only a planned round is applied");
+            case RELAY, UNPLANNED -> throw Invariants.broken("only a planned round is applied");
         };
         return fences.walk(span -> fence.raiseAbove(span, plan.baselineAt()))
                 .thenCompose(_ ->

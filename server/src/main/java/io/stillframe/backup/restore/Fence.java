@@ -81,7 +81,7 @@ public record Fence(Function<Request, CompletableFuture<Response>> sender, long 
     }
 
     /** Writes all the rows, range by range. */
-    CompletableFuture<Void> load(List<Version> rows) {
+    public CompletableFuture<Void> load(List<Version> rows) {
         if (rows.isEmpty()) {
             return CompletableFuture.allOf();
         }

@@ -9,6 +9,7 @@ import io.stillframe.backup.jobs.Order;
 import io.stillframe.backup.jobs.Succession;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.schedule.Schedule.Series;
+import io.stillframe.backup.switchover.SwitchoverService;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
@@ -103,6 +104,7 @@ public final class Scheduler {
         Alterations alterations = new Alterations(
                 term, store, scheduler.held, scheduler.continuous, scheduler.merging, scheduler.pruning, lapses);
         new ScheduleDesk(term, store, view, alterations, copies, scheduler.borrowed).open();
+        SwitchoverService.lead(term, coordinator);
         Succession.start(term, scheduler::collectionsInUse);
         return new SchedulesInRepair(coordinator, store, scheduler.continuous);
     }

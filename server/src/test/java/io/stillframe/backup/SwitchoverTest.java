@@ -1,0 +1,236 @@
+package io.stillframe.backup;
+
+import static io.stillframe.backup.TestCluster.URI;
+import static io.stillframe.backup.TestCluster.key;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.switchover.Switchover;
+import io.stillframe.backup.switchover.Switchover.Step;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.meta.UserCalls;
+import io.stillframe.net.Network;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
+import io.stillframe.sim.SimMachine;
+import io.stillframe.sim.SimProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SwitchoverTest extends ClusterFixture {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private final TestCluster standby = anotherCluster("b", 3);
+    private final SimMachine desk = simulator.newMachine("desk");
+
+    @Test
+    void usersSchedulesAndBackupsGoThereAndBack() {
+        follow(true);
+        cluster.call(new UserCalls.SetUser("ann", List.of(), List.of(Key.of("key/")), false));
+        cluster.write(List.of(key(1)), 30);
+
+        Switchover.Result there = switchOver(cluster, standby);
+        assertThat(there.pauseSeconds()).isLessThan(0.5);
+        assertThat(switchOver(cluster, standby)).as("a repeat").isEqualTo(there);
+        assertThat(standby.call(new UserCalls.ListUsers()).users()).containsOnlyKeys("ann");
+        assertThat(schedule(standby).borrowed()).isNotNull();
+        standby.call(new ScheduleCalls.AlterSchedule(
+                schedule(standby).schedule(), Json.MAPPER.createObjectNode().put("full", "@weekly")));
+        cluster.write(List.of(key(2), key(500)), 31);
+        assertThat(standby.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+
+        switchOver(standby, cluster);
+        cluster.write(List.of(key(3)), 32);
+        pass(8);
+        assertThat(schedule(cluster).full()).isEqualTo("@weekly");
+        List<Version> saved = new ArrayList<>();
+        archive.scan(archive.chain(null), Span.ALL).forEachRemaining(saved::add);
+        assertThat(Acknowledged.withoutTimestamps(saved))
+                .isEqualTo(cluster.contents())
+                .isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+        assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void whoeverCannotFollowIsToldWhereToGo() {
+        follow(true);
+        String id = cluster.status().clusterId();
+        AsyncClient tied = cluster.newClient(options -> options.withCluster(id));
+        AsyncClient consumer = cluster.newClient(options -> options);
+        String gateway = cluster.nodes.getFirst().startGateway();
+        long before = cluster.await(cluster.client::now);
+        String cursor = cluster.await(() -> consumer.changes(Span.ALL, before, 10, Duration.ZERO))
+                .cursor();
+
+        switchOver(cluster, standby);
+
+        assertRefused(() -> tied.put(key(0), new byte[1]), ErrorCode.UNAVAILABLE, "b1:7000,b2:7000,b3:7000");
+        assertRefused(
+                () -> tied.send(new Request.Get(List.of(key(0)), Request.LATEST)), ErrorCode.UNAVAILABLE, "b1:7000");
+        assertThat(askRedis(gateway, "SET a b"))
+                .startsWith("-UNAVAILABLE")
+                .contains("b1:7001")
+                .doesNotContain(":7000");
+        assertRefused(
+                () -> consumer.changes(Span.ALL, cursor, 10, Duration.ZERO), ErrorCode.TOOOLD, "the feed has ended");
+        assertThat(cluster.await(() -> consumer.get(key(0))).isLive()).isTrue();
+        assertRefused(
+                () -> consumer.changes(Span.ALL, cursor, 10, Duration.ZERO), ErrorCode.ERR, "from another cluster");
+        assertThatThrownBy(() -> cluster.await(() -> consumer.scan(Span.ALL, before, 10)))
+                .hasMessageContaining("another cluster");
+
+        switchOver(standby, cluster);
+        assertRefused(() -> tied.changes(Span.ALL, cursor, 10, Duration.ZERO), ErrorCode.TOOOLD, "Scan the keys");
+    }
+
+    @Test
+    void noOldVersionOutlivesAChangeThatWasUndoneElsewhere() {
+        follow(false);
+        Version old = cluster.await(() -> cluster.client.get(key(0)));
+        switchOver(cluster, standby);
+        assertThat(cluster.await(() -> cluster.client.putIfVersion(key(0), new byte[1], old.timestamp())))
+                .isEmpty();
+        cluster.await(() -> cluster.client.put(key(0), new byte[1]));
+        cluster.await(() -> cluster.client.put(key(0), old.value()));
+
+        switchOver(standby, cluster);
+        assertThat(cluster.await(() -> cluster.client.putIfVersion(key(0), new byte[1], old.timestamp())))
+                .isEmpty();
+    }
+
+    @Test
+    void anAttemptThatWasTurnedAwayCannotLandAfterTheWayBack() {
+        follow(true);
+        AsyncClient raw = cluster.newClient(options -> options);
+        switchOver(cluster, standby);
+        long now = cluster.await(raw::now);
+        List<Request> late = List.of(attempt(1, now, key(1000)), attempt(2, now, key(1001), Key.of("elsewhere")));
+        late.forEach(attempt -> assertRefused(() -> raw.send(attempt), ErrorCode.UNAVAILABLE, "closed"));
+
+        switchOver(standby, cluster);
+        late.forEach(attempt -> assertRefused(() -> raw.send(attempt), ErrorCode.UNAVAILABLE, "closed"));
+    }
+
+    @Test
+    void aSourceWhoseStandbyIsLostAfterTheCommitStaysClosedUntilItIsReopened() {
+        follow(true);
+        SimProcess command = desk.start();
+        start(command, cluster, standby, step -> {
+            if (step == Step.OPENING) {
+                command.kill();
+                standby.nodes.forEach(TestNode::cutPower);
+            }
+        });
+        pass(30);
+        assertThat(cluster.status().warnings())
+                .anyMatch(warning -> warning.contains("stillframe switchover --to b1:7000"))
+                .anyMatch(warning -> warning.contains("stillframe reopen"));
+        assertThatThrownBy(() -> cluster.startRestore(JobCalls.NEWEST, "other")).hasMessageContaining("closed");
+
+        cluster.call(new RecoveryCalls.Reopen());
+        cluster.write(List.of(key(0)), 7);
+        assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void whatIsNoPairOfSourceAndStandbyIsRefused() {
+        assertThatThrownBy(() -> switchOver(cluster, standby)).hasMessageContaining("is not a standby");
+        assertThatThrownBy(() -> switchOver(cluster, cluster)).hasMessageContaining("names the source itself");
+        JobInfo job = follow(false);
+        assertThatThrownBy(() -> switchOver(standby, cluster)).hasMessageContaining("is itself a standby");
+        assertThatThrownBy(() -> switchOver(anotherCluster("c", 1), standby))
+                .hasMessageContaining("the standby follows cluster");
+        standby.call(new JobCalls.PauseJob(job.job()));
+        assertThatThrownBy(() -> switchOver(cluster, standby)).hasMessageContaining("job resume");
+        cluster.write(List.of(key(0)), 7);
+    }
+
+    private JobInfo follow(boolean scheduled) {
+        cluster.load(60, 20);
+        cluster.splitEvery(60, 20);
+        if (scheduled) {
+            cluster.call(
+                    new ScheduleCalls.CreateSchedule(1, URI, null, "@daily", null, 0, false, true, Pace.USUAL, false));
+            cluster.until(
+                    ScheduleCalls.ListSchedules::new,
+                    list -> list.schedules().getFirst().lastSuccess() > 0);
+        } else {
+            cluster.completed(cluster.startFull());
+        }
+        return standby.untilWaitingFor(standby.startStandby(), "next backup");
+    }
+
+    private Switchover.Result switchOver(TestCluster from, TestCluster to) {
+        CompletableFuture<Switchover.Result> result = start(desk.start(), from, to, _ -> {});
+        simulator.await("the switchover", PATIENCE, result::isDone);
+        return Futures.await(result);
+    }
+
+    private static CompletableFuture<Switchover.Result> start(
+            SimProcess command, TestCluster from, TestCluster to, Consumer<Step> onStep) {
+        return Switchover.run(
+                command,
+                command.newLoop("command"),
+                List.of(from.nodes.getFirst().address()),
+                List.of(to.nodes.getLast().address()),
+                onStep);
+    }
+
+    private static ScheduleCalls.ScheduleInfo schedule(TestCluster of) {
+        AsyncClient fresh = of.newClient(options -> options);
+        return of.await(() -> fresh.call(new ScheduleCalls.ListSchedules(), PATIENCE))
+                .schedules()
+                .getFirst();
+    }
+
+    private static Request attempt(long session, long now, Key... keys) {
+        Write write = new Write(
+                List.of(),
+                Stream.of(keys)
+                        .map(key -> io.stillframe.protocol.Step.put(key, new byte[1]))
+                        .toList(),
+                false);
+        return new Request.Attempt(session, 1, 1, now, 0, new long[0], write);
+    }
+
+    private <T> void assertRefused(Supplier<CompletableFuture<T>> request, ErrorCode code, String words) {
+        assertThatThrownBy(() -> cluster.await(request))
+                .hasMessageContaining(words)
+                .matches(failure -> Futures.codeOf(failure) == code, "has the code " + code);
+    }
+
+    private String askRedis(String gateway, String command) {
+        SimProcess program = simulator.newMachine("program").start();
+        StringBuilder reply = new StringBuilder();
+        Network.Receiver receiver = new Network.Receiver() {
+            @Override
+            public void onFrame(byte[] frame) {
+                reply.append(new String(frame, UTF_8));
+            }
+
+            @Override
+            public void onClosed(String reason) {}
+        };
+        program.network().connect(gateway, program.newLoop("link"), receiver).send((command + "\r\n").getBytes(UTF_8));
+        simulator.await("the reply", Duration.ofSeconds(1), () -> !reply.isEmpty());
+        return reply.toString();
+    }
+}
