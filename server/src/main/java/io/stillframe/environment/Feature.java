@@ -13,6 +13,8 @@ public enum Feature {
 
     EXPIRY_ROUNDS(Release.V0_8_0, "deleting the expired keys of a standby whose time is behind its source's"),
 
+    LOG_END_COPY(Release.V0_8_0, "writing the log with one sync, and a second copy of its end"),
+
     EMPTY_ROUNDS(Release.V0_8_0, "replacing an idle cluster's round by a longer one of its own level"),
 
     HISTORY_LEDGER(Release.V0_8_0, "the ledger of breaks in history"),

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gathers records into batches, and keeps at most one batch on its way to the disk. Any strand adds records, and the log's
@@ -31,6 +32,7 @@ final class GroupCommit {
     private long changes;
     private long durableChanges;
     private long keptFrom;
+    private BooleanSupplier copyAllowed = () -> false;
     private boolean keepsParity;
     private boolean headerWanted;
     private boolean busy;
@@ -108,6 +110,10 @@ final class GroupCommit {
         keepsParity = true;
     }
 
+    synchronized void keepCopyOnce(BooleanSupplier allowed) {
+        copyAllowed = allowed;
+    }
+
     synchronized long durableChanges() {
         return durableChanges;
     }
@@ -160,10 +166,14 @@ final class GroupCommit {
         pendingLocation += bytes;
         parityDue = false;
         boolean summed = keepsParity;
+        boolean copied = copyAllowed.getAsBoolean();
         LogSegment segment = segments.forBatch(location, bytes);
         threads.write(() -> {
             ByteBuffer batch = buffer.fill(records, bytes);
             segment.seal(batch, location, batchChanges, batchKeptFrom);
+            if (copied) {
+                syncedEnd.keepCopy(location);
+            }
             syncedEnd.write(segment, location, batch, needed);
             if (summed) {
                 parity.add(segment, location, batch);

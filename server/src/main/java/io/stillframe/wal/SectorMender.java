@@ -37,6 +37,12 @@ final class SectorMender {
         return directory.list().contains(MARK);
     }
 
+    /** Call it before a damaged sector is written. */
+    static void mark(LogDirectory directory) throws IOException {
+        directory.open(MARK).close();
+        directory.sync();
+    }
+
     static void forget(LogDirectory directory) throws IOException {
         directory.delete(MARK);
     }
@@ -112,8 +118,7 @@ final class SectorMender {
             to = Math.min(end, from - from % SECTOR_BYTES + SECTOR_BYTES);
             toggle(bytes.array(), gap, from, to, change);
             if (isWhole(gap.file(), bytes)) {
-                directory.open(MARK).close();
-                directory.sync();
+                mark(directory);
                 file.write(from, bytes.slice((int) (from - gap.from()), (int) (to - from)));
                 file.sync();
                 return true;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,10 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
         SegmentFiles files = new SegmentFiles(directory, environment.newRandom(), options);
         Replay replay = new Replay();
         List<SegmentFile> all = files.openAll();
+        SyncedEnd.Found endFound = SyncedEnd.Found.in(directory);
+        if (endFound.copy() != null) {
+            endFound.copy().mend(directory, all);
+        }
         Recovery.Result recovered;
         try {
             recovered = new Recovery(files, replay).run(all, past);
@@ -57,18 +62,18 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
             replay = new Replay();
             recovered = new Recovery(files, replay).run(all, past);
         }
-        SyncedEnd.requireReached(directory, recovered.end(), past);
+        endFound.requireReached(directory, recovered, past);
         for (LogIndex index : replay.indexes.values()) {
             index.requireNoGaps();
         }
-        SyncedEnd syncedEnd = new SyncedEnd(directory, recovered.end());
-        Recovery.Result found = withNewSegment(recovered, files.prepare(options.segmentBytesMin()));
+        SyncedEnd syncedEnd = new SyncedEnd(directory, options, endFound, recovered.end());
+        Recovery.Result found = withNewSegment(recovered, files.prepare(options.segmentBytesMin()), syncedEnd);
 
         witnesses = replay.witnesses;
         note = replay.note;
         this.directory = directory;
         markedAsMended = SectorMender.hasMended(directory);
-        skippedDamage = markedAsMended ? "a bad sector had to be worked out from the others" : replay.skippedDamage();
+        skippedDamage = markedAsMended ? "a bad sector had to be mended" : replay.skippedDamage();
         skippedBefore = markedAsMended ? recovered.end() : replay.damagedBefore();
         cacheBytesMax = options.cacheBytes();
         budgetBytes = options.budgetBytes();
@@ -161,6 +166,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     }
 
     @Override
+    public void keepCopyOnce(BooleanSupplier allowed) {
+        commits.keepCopyOnce(allowed);
+    }
+
+    @Override
     public long durablePosition() {
         return commits.durableChanges();
     }
@@ -246,12 +256,11 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
      * Each run writes to a new segment, so the remains of a torn batch are never mixed with new ones. Its first batch,
      * which is empty, records where the old segment ends.
      */
-    private static Recovery.Result withNewSegment(Recovery.Result found, SegmentFile file) throws IOException {
+    private static Recovery.Result withNewSegment(Recovery.Result found, SegmentFile file, SyncedEnd syncedEnd) throws IOException {
         LogSegment segment = new LogSegment(file, found.end());
         ByteBuffer batch = ByteBuffer.allocate(BatchHeader.BYTES);
         segment.seal(batch, found.end(), found.changes(), found.keptFrom());
-        file.file().write(segment.offsetOf(found.end()), batch);
-        file.file().sync();
+        syncedEnd.writeFirst(segment, found.end(), batch);
         List<LogSegment> segments = new ArrayList<>(found.segments());
         segments.add(segment);
         return new Recovery.Result(segments, found.end() + BatchHeader.BYTES, found.changes(), found.keptFrom());

@@ -2,109 +2,120 @@ package io.stillframe.wal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A file that says how far the log was synced. A log whose end was wiped looks like one whose last write was torn, and
- * only this tells them apart. Each move costs a sync.
- *
- * <p>Its two notes are written in turn, each after a batch is on disk. So a crash can tear only one, and then the log
- * goes on beyond the other. Anything else is damage.
+ * Writes batches, and keeps the file that shows how far the log was synced. A log whose end was wiped looks like one
+ * whose last write was torn, and only this file tells them apart. It holds an {@link EndCopy}, or {@link EndNotes} while
+ * the node may still go back to 0.7.1. Every method blocks.
  */
 final class SyncedEnd {
+    static final long UNREADABLE = -1;
+
     private static final String NAME = "synced-to";
     private static final String DRAFT = NAME + ".new";
 
     /** An operator makes this file to accept the log's end as it is found, for one start. */
     private static final String EXCUSE = NAME + ".lost";
 
-    private static final int FORMAT_VERSION = 1;
-    private static final int BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
-    private static final long UNREADABLE = -1;
-
-    /** In a sector of its own, also on a disk with large ones. Up to release 0.7.0, the file has only the first note. */
-    private static final int SECOND_OFFSET = ParitySums.SECTOR_BYTES;
-
-    private final LogDirectory.File file;
+    private final LogDirectory directory;
+    private final WalOptions options;
     private final LogDirectory.Writer writer;
-    private int nextOffset;
-    private long noted;
+    private final EndNotes notes = new EndNotes();
+    private @Nullable EndCopy copy;
+    private LogDirectory.File file;
 
-    /** Blocks. The log must be on disk up to {@code end}. */
-    SyncedEnd(LogDirectory directory, long end) throws IOException {
-        LogDirectory.File draft = directory.open(DRAFT);
-        ByteBuffer both = ByteBuffer.allocate(SECOND_OFFSET + BYTES);
-        draft.write(
-                0, both.put(note(end)).position(SECOND_OFFSET).put(note(end)).flip());
-        draft.sync();
-        draft.close();
-        directory.rename(DRAFT, NAME);
-        directory.sync();
+    /** What the last run left. A missing file is a pair of unreadable notes. */
+    record Found(EndNotes.Found notes, @Nullable FoundCopy copy) {
+        static Found in(LogDirectory directory) throws IOException {
+            ByteBuffer content = ByteBuffer.allocate(0);
+            if (directory.list().contains(NAME)) {
+                LogDirectory.File file = directory.open(NAME);
+                content = file.read(0, (int) Math.min(file.size(), EndCopy.RING_BYTES_MAX));
+                file.close();
+            }
+            boolean isCopy = content.limit() > EndNotes.FILE_BYTES_MAX;
+            return new Found(EndNotes.Found.in(content), isCopy ? new FoundCopy(content) : null);
+        }
+
+        /** Earlier releases may leave the file missing or torn, so after them that proves nothing. */
+        void requireReached(LogDirectory directory, Recovery.Result log, Wal.Past past) throws IOException {
+            long end = log.end();
+            long synced = copy == null ? notes.synced() : copy.synced();
+            if (end < synced) {
+                throw new DamagedLogException("it ends at byte " + end + ", and had been synced up to " + synced);
+            }
+            boolean required = (copy != null || past == Wal.Past.THIS_RELEASE)
+                    && !directory.list().contains(EXCUSE);
+            if (required && !showsNoBatchBehind(log)) {
+                throw new DamagedLogException(NAME + " is missing or unreadable, so the log may have lost its end");
+            }
+        }
+
+        private boolean showsNoBatchBehind(Recovery.Result log) {
+            if (copy == null) {
+                return notes.showsNoBatchAt(log.end());
+            }
+            return !log.segments().isEmpty()
+                    && copy.showsNoBatchAt(log.end(), log.segments().getLast().source());
+        }
+    }
+
+    /** Writes the file anew, in the form that it had. The log must be on disk up to {@code end}. */
+    SyncedEnd(LogDirectory directory, WalOptions options, Found found, long end) throws IOException {
+        this.directory = directory;
+        this.options = options;
+        writer = directory.newWriter();
+        copy = found.copy() == null ? null : new EndCopy(options, end);
+        file = replace(directory, writer, copy == null ? EndNotes.content(end) : copy.content());
         if (directory.list().contains(EXCUSE)) {
             directory.delete(EXCUSE);
             directory.sync();
         }
-        file = directory.open(NAME);
-        writer = directory.newWriter();
     }
 
-    /** Earlier releases may leave the file missing or torn, so after them that proves nothing. */
-    static void requireReached(LogDirectory directory, long end, Wal.Past past) throws IOException {
-        long first = UNREADABLE;
-        long second = UNREADABLE;
-        if (directory.list().contains(NAME)) {
-            LogDirectory.File found = directory.open(NAME);
-            first = read(found, 0);
-            second = read(found, SECOND_OFFSET);
-            found.close();
-        }
-        long synced = Math.max(first, second);
-        if (end < synced) {
-            throw new DamagedLogException("it ends at byte " + end + ", and had been synced up to " + synced);
-        }
-        boolean mayBeTorn = synced != UNREADABLE && end > synced;
-        boolean required = past == Wal.Past.THIS_RELEASE && !directory.list().contains(EXCUSE);
-        if (required && Math.min(first, second) == UNREADABLE && !mayBeTorn) {
-            throw new DamagedLogException(NAME + " is missing or unreadable, so the log may have lost its end");
+    /** Changes to the copy, for good. The log must be on disk up to {@code end}. */
+    void keepCopy(long end) throws IOException {
+        if (copy == null) {
+            copy = new EndCopy(options, end);
+            file.close();
+            file = replace(directory, writer, copy.content());
         }
     }
 
-    /** Blocks until the batch is on disk. The loss of one that is not {@code needed} is no damage. */
-    void write(LogSegment segment, long location, ByteBuffer batch, boolean needed) throws IOException {
-        segment.write(writer, location, batch);
-        writer.sync();
-        if (needed) {
-            enclose(location, location + batch.limit());
+    /** Writes the empty batch with which a run begins. */
+    void writeFirst(LogSegment segment, long location, ByteBuffer batch) throws IOException {
+        if (copy != null) {
+            copy.write(writer, file, segment, location, batch);
         } else {
-            moveTo(location);
+            segment.write(writer, location, batch);
+            writer.sync();
         }
     }
 
-    /** Call it after a new batch has been synced, which begins or ends there. */
-    private void moveTo(long end) throws IOException {
-        writer.write(file, nextOffset, note(end));
+    /** The loss of a batch that is not {@code needed} need not show. */
+    void write(LogSegment segment, long location, ByteBuffer batch, boolean needed) throws IOException {
+        writeFirst(segment, location, batch);
+        if (copy == null && needed) {
+            notes.enclose(writer, file, location, location + batch.limit());
+        } else if (copy == null) {
+            notes.moveTo(writer, file, location);
+        }
+    }
+
+    private static LogDirectory.File replace(LogDirectory directory, LogDirectory.Writer writer, ByteBuffer content)
+            throws IOException {
+        if (directory.list().contains(DRAFT)) {
+            // It may be longer, and the file's size tells its form.
+            directory.delete(DRAFT);
+            directory.sync();
+        }
+        LogDirectory.File draft = directory.open(DRAFT);
+        writer.write(draft, 0, content);
         writer.sync();
-        nextOffset = SECOND_OFFSET - nextOffset;
-        noted = end;
-    }
-
-    /** Leaves a note at each end of a new batch, so that its loss shows even if the newer note is lost with it. */
-    private void enclose(long start, long end) throws IOException {
-        if (noted != start) {
-            moveTo(start);
-        }
-        moveTo(end);
-    }
-
-    private static ByteBuffer note(long end) {
-        return Checksums.putTrailer(
-                        ByteBuffer.allocate(BYTES).putInt(FORMAT_VERSION).putLong(end))
-                .flip();
-    }
-
-    private static long read(LogDirectory.File file, int offset) throws IOException {
-        ByteBuffer bytes = file.read(offset, BYTES);
-        return Checksums.trailerMatches(bytes, BYTES) && bytes.getInt() == FORMAT_VERSION
-                ? bytes.getLong()
-                : UNREADABLE;
+        draft.close();
+        directory.rename(DRAFT, NAME);
+        directory.sync();
+        return directory.open(NAME);
     }
 }

@@ -5,6 +5,7 @@ import io.stillframe.raft.RaftLog;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,12 @@ public interface Wal extends AutoCloseable {
 
     /** From now on the log keeps what it needs to mend a bad sector. The logs of releases before 0.7.1 have none of it. */
     void keepParity();
+
+    /**
+     * Once this is true, the log keeps a second copy of its end for good. A batch then takes one sync in place of two, and
+     * a start can mend it. Releases before 0.8.0 take the copy for damage.
+     */
+    void keepCopyOnce(BooleanSupplier allowed);
 
     /** The damage that opening the log mended, or got past by a checkpoint, if any. */
     @Nullable

@@ -22,6 +22,7 @@ import io.stillframe.sim.cluster.RepairScenario;
 import io.stillframe.sim.cluster.RepairScenario.SlowClocks;
 import io.stillframe.sim.cluster.ReplayScenario;
 import io.stillframe.sim.cluster.SwitchoverScenario;
+import io.stillframe.sim.log.LogEndScenario;
 import io.stillframe.sim.log.LogScenario;
 import io.stillframe.sim.raft.RaftScenario;
 import java.util.Locale;
@@ -36,6 +37,8 @@ public enum Scenario {
     LOG,
     /** The same with checkpoints, and with damage that it then lives with. */
     CHECKPOINTS,
+    /** One log whose power is cut at any step, and whose end and its second copy are then harmed. */
+    ENDS,
     /** One Raft group on the real log, over a network that loses, repeats and reorders messages. */
     RAFT,
     /** Whole nodes and clients, with backups and restores. */
@@ -130,6 +133,7 @@ public enum Scenario {
         switch (this) {
             case LOG -> new LogScenario(simulator, false).run();
             case CHECKPOINTS -> new LogScenario(simulator, true).run();
+            case ENDS -> new LogEndScenario(simulator).run();
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
             case REJOIN -> new RejoinScenario(simulator).run();

@@ -15,6 +15,9 @@ public final class SimFile {
     /** Smaller than any real sector, so that even small writes tear. */
     private static final int SECTOR_BYTES = 32;
 
+    /** A write that consists of real sectors tears only between them. */
+    private static final int REAL_SECTOR_BYTES = 512;
+
     private final List<Overwritten> unsynced = new ArrayList<>();
 
     /** What the disk holds, by offset, where a failed sync has left other bytes in the cache. */
@@ -29,6 +32,10 @@ public final class SimFile {
         int end() {
             return offset + bytes.length;
         }
+
+        int sectorBytes() {
+            return offset % REAL_SECTOR_BYTES == 0 && end() % REAL_SECTOR_BYTES == 0 ? REAL_SECTOR_BYTES : SECTOR_BYTES;
+        }
     }
 
     public int size() {
@@ -42,10 +49,24 @@ public final class SimFile {
 
     /** Damages the first place that holds these bytes, if there is one. */
     public void flipBitOf(byte[] content) {
-        int at = ISO_8859_1.decode(read(0, size())).toString().indexOf(new String(content, ISO_8859_1));
+        int at = indexOf(content);
         if (at >= 0) {
             flipBit(at, 0);
         }
+    }
+
+    /** Where these bytes first are, or -1. */
+    public int indexOf(byte[] content) {
+        return new String(bytes, 0, size, ISO_8859_1).indexOf(new String(content, ISO_8859_1));
+    }
+
+    public boolean hasUnsynced() {
+        return !unsynced.isEmpty();
+    }
+
+    public int anyUnsyncedOffset(RandomGenerator random) {
+        Overwritten write = unsynced.get(random.nextInt(unsynced.size()));
+        return random.nextInt(write.offset(), write.end());
     }
 
     /** From now on, what a failed sync left out stays off the disk even if it is written and synced again. */
@@ -87,9 +108,9 @@ public final class SimFile {
     void failSync(RandomGenerator random) {
         double lostShare = random.nextBoolean() ? 1 : random.nextDouble();
         for (Overwritten write : unsynced) {
-            for (int sector = write.offset(); sector < write.end(); sector += SECTOR_BYTES) {
+            for (int sector = write.offset(); sector < write.end(); sector += write.sectorBytes()) {
                 if (random.nextDouble() < lostShare) {
-                    strand(write, sector, Math.min(sector + SECTOR_BYTES, write.end()));
+                    strand(write, sector, Math.min(sector + write.sectorBytes(), write.end()));
                 }
             }
         }
@@ -115,9 +136,9 @@ public final class SimFile {
     void losePower(RandomGenerator random) {
         for (Overwritten write : unsynced.reversed()) {
             double lostShare = random.nextBoolean() ? random.nextInt(2) : random.nextDouble();
-            for (int at = 0; at < write.bytes().length; at += SECTOR_BYTES) {
+            for (int at = 0; at < write.bytes().length; at += write.sectorBytes()) {
                 if (random.nextDouble() < lostShare) {
-                    int length = Math.min(SECTOR_BYTES, write.bytes().length - at);
+                    int length = Math.min(write.sectorBytes(), write.bytes().length - at);
                     System.arraycopy(write.bytes(), at, bytes, write.offset() + at, length);
                 }
             }

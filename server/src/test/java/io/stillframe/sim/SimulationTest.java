@@ -48,6 +48,17 @@ class SimulationTest {
     }
 
     @Test
+    void theLogMendsOrReportsHarmToItsEndAndTakesNoPowerCutForIt() {
+        assertThat(eventsOf(Scenario.ENDS, 200))
+                .contains(
+                        "power cuts during recovery",
+                        "bad blocks of the log mended",
+                        "bad blocks of the copy got past",
+                        "harm to both files, with a copy: refused",
+                        "harm to both files, with notes: refused");
+    }
+
+    @Test
     void raftStaysSafeThroughFaultsAndMovesOnAfterThem() {
         assertThat(eventsOf(Scenario.RAFT, 300))
                 .contains("elections", "handovers", "membership changes", "copies installed", "entries replaced");

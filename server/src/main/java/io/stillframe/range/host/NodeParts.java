@@ -2,6 +2,7 @@ package io.stillframe.range.host;
 
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.range.DamageWatch;
 import io.stillframe.range.apply.LogRoom;
@@ -49,6 +50,7 @@ final class NodeParts {
         ClusterClock clock = new ClusterClock(environment::steadyNanos);
         Timelines knownTimelines = new Timelines(self, environment, clock);
         wal.keepParity();
+        wal.keepCopyOnce(() -> config.has(Feature.LOG_END_COPY));
         diskCheck = new DiskCheck(wal, config.diskInDoubt(), config.listener()::onStaleDisk);
         outbox = new Outbox(self, environment, random.nextLong(), config.peers(), diskCheck, clock, knownTimelines);
         timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());

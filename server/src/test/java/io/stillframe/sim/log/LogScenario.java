@@ -79,6 +79,8 @@ public final class LogScenario {
             if (ranges % 2 == 0) {
                 wal.keepParity();
             }
+            // Some seeds never keep the copy, and the others begin to in the middle of some life.
+            wal.keepCopyOnce(() -> history.size() > options.cacheBytes() / 8);
             folder.cutPowerAfter(random.nextInt(300));
             maybeFailSync(40);
             loop.execute(() -> act(random.nextInt(500)));
