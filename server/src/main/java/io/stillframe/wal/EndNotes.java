@@ -15,8 +15,6 @@ final class EndNotes {
     /** In a sector of its own, also on a disk with large ones. Up to release 0.7.0, the file has only the first note. */
     private static final int SECOND_OFFSET = ParitySums.SECTOR_BYTES;
 
-    static final int FILE_BYTES_MAX = 2 * SECOND_OFFSET;
-
     private int nextOffset;
     private long noted;
 

@@ -25,7 +25,7 @@ final class SyncedEnd {
     private @Nullable EndCopy copy;
     private LogDirectory.File file;
 
-    /** What the last run left. A missing file is a pair of unreadable notes. */
+    /** What the last run left. A file that is missing, or has nothing sound in it, is a pair of unreadable notes. */
     record Found(EndNotes.Found notes, @Nullable FoundCopy copy) {
         static Found in(LogDirectory directory) throws IOException {
             ByteBuffer content = ByteBuffer.allocate(0);
@@ -34,8 +34,8 @@ final class SyncedEnd {
                 content = file.read(0, (int) Math.min(file.size(), EndCopy.RING_BYTES_MAX));
                 file.close();
             }
-            boolean isCopy = content.limit() > EndNotes.FILE_BYTES_MAX;
-            return new Found(EndNotes.Found.in(content), isCopy ? new FoundCopy(content) : null);
+            FoundCopy copy = new FoundCopy(content);
+            return new Found(EndNotes.Found.in(content), copy.synced() == UNREADABLE ? null : copy);
         }
 
         /** Earlier releases may leave the file missing or torn, so after them that proves nothing. */
@@ -106,7 +106,7 @@ final class SyncedEnd {
     private static LogDirectory.File replace(LogDirectory directory, LogDirectory.Writer writer, ByteBuffer content)
             throws IOException {
         if (directory.list().contains(DRAFT)) {
-            // It may be longer, and the file's size tells its form.
+            // It may be longer, and the ring's size is the file's.
             directory.delete(DRAFT);
             directory.sync();
         }

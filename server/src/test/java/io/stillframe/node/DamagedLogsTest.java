@@ -40,7 +40,7 @@ class DamagedLogsTest {
 
     @Test
     void norDoTwoThatAreDamagedInEntriesWhichAreNotYetFlushed() {
-        assertThat(readAfterDamageToUnflushedEntries(Duration.ofSeconds(5))).isCompleted();
+        assertThat(readAfterDamageToUnflushedEntries(Duration.ofSeconds(5), "")).isCompleted();
 
         cluster.awaitAllOn(1, 4, 5);
         cluster.nodes.getFirst().kill();
@@ -49,20 +49,29 @@ class DamagedLogsTest {
 
     @Test
     void norDoTwoThatAreDamagedInTheirLastSecond() {
-        var read = readAfterDamageToUnflushedEntries(Duration.ZERO);
+        assertThat(readAfterDamageToUnflushedEntries(Duration.ZERO, ".log")).isCompleted();
+
+        cluster.awaitAllOn(1, 4, 5);
+        cluster.nodes.getFirst().kill();
+        List.of("k000", "k001").forEach(key -> assertThat(cluster.get(key)).isEqualTo("newer " + key));
+    }
+
+    @Test
+    void norDoTwoWhoseLastSecondIsDamagedInBothCopies() {
+        var read = readAfterDamageToUnflushedEntries(Duration.ZERO, "");
 
         String reason = "a read of a range that the damage does not touch";
         KnownIssue.expectedToFail(reason, () -> assertThat(read).as(reason).isCompleted());
     }
 
-    private CompletableFuture<?> readAfterDamageToUnflushedEntries(Duration age) {
+    private CompletableFuture<?> readAfterDamageToUnflushedEntries(Duration age, String fileSuffix) {
         writeThreeRanges();
         cluster.nodes.forEach(node -> node.stall("flush", Duration.ofHours(1)));
         List.of("k000", "k001").forEach(key -> cluster.put(key, "newer " + key));
         cluster.put("k002", "a later batch");
         cluster.runFor(age.plusMillis(20));
-        restartWithDamagedEntry(cluster.nodes.get(1), "newer k000");
-        restartWithDamagedEntry(cluster.nodes.get(2), "newer k001");
+        restartWithDamagedEntry(cluster.nodes.get(1), "newer k000", fileSuffix);
+        restartWithDamagedEntry(cluster.nodes.get(2), "newer k001", fileSuffix);
         cluster.runFor(Duration.ofMinutes(2));
         var read = cluster.client().get(Key.of("k002"));
         cluster.runFor(Duration.ofMinutes(1));
@@ -102,8 +111,16 @@ class DamagedLogsTest {
     }
 
     private static void restartWithDamagedEntry(TestNode node, String value) {
+        restartWithDamagedEntry(node, value, "");
+    }
+
+    private static void restartWithDamagedEntry(TestNode node, String value, String fileSuffix) {
         node.kill();
-        node.disk.log.files().values().forEach(file -> file.flipBitOf(value.getBytes(StandardCharsets.UTF_8)));
+        node.disk.log.files().forEach((name, file) -> {
+            if (name.endsWith(fileSuffix)) {
+                file.flipBitOf(value.getBytes(StandardCharsets.UTF_8));
+            }
+        });
         node.start();
     }
 }

@@ -74,9 +74,9 @@ class RequestCostTest {
     @CsvSource(delimiter = '|', textBlock = """
             # request   | syncs | frames | thread changes | timers
             get         | 0     | 4      | 3              | 0
-            put         | 2     | 6      | 9              | 0
-            conditional | 2     | 6      | 9              | 0
-            transfer    | 6     | 12     | 23             | 0
+            put         | 1     | 6      | 9              | 0
+            conditional | 1     | 6      | 9              | 0
+            transfer    | 3     | 12     | 23             | 0
             """)
     void throughJava(String request, int syncs, int frames, int threadChanges, int timers) {
         AsyncClient client = new AsyncClient(user, loop, ClientOptions.of(cluster.withId(3).address));
@@ -95,9 +95,9 @@ class RequestCostTest {
     @CsvSource(delimiter = '|', textBlock = """
             # command                                          | syncs | frames | thread changes | timers
             GET ann                                            | 0     | 6      | 4              | 0
-            SET ann 1000000                                    | 2     | 8      | 10             | 0
-            SET ann 1000000 XX                                 | 2     | 8      | 10             | 0
-            SF.TXN IFATLEAST ann 1 INCRBY ann -1 INCRBY bob 1  | 6     | 14     | 24             | 0
+            SET ann 1000000                                    | 1     | 8      | 10             | 0
+            SET ann 1000000 XX                                 | 1     | 8      | 10             | 0
+            SF.TXN IFATLEAST ann 1 INCRBY ann -1 INCRBY bob 1  | 3     | 14     | 24             | 0
             """)
     void throughRedis(String command, int syncs, int frames, int threadChanges, int timers) {
         Connection connection = connectToGateway(cluster.withId(3));

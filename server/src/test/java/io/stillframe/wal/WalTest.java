@@ -138,6 +138,55 @@ class WalTest {
     }
 
     @Test
+    void realFilesHaveTheirWipedEndMendedFromTheCopy(@TempDir Path directory) throws IOException {
+        WalOptions options = new WalOptions(8 << 20, 1 << 20, 1 << 20, 1 << 20);
+        open(LogDirectory.at(directory), options);
+        wal.keepCopyOnce(() -> true);
+        for (int i = 0; i < 60; i++) {
+            append(1, i == 20 ? 30_000 : 3000);
+        }
+        long end = SegmentFile.HEADER_BYTES + wal.writtenBytes();
+        wal.close();
+        try (LogDirectory files = LogDirectory.at(directory)) {
+            files.open(SegmentFile.name(1)).write(end - 100_000, ByteBuffer.allocate(100_000));
+        }
+
+        open(LogDirectory.at(directory), options, Wal.Past.THIS_RELEASE);
+
+        assertThat(wal.skippedDamage()).contains("a bad sector");
+        for (int index = 22; index <= 60; index++) {
+            assertThat(read(1, index).payload()).isEqualTo(payload(index, 3000));
+        }
+        wal.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 5000})
+    void aBatchThatIsLostWithAnyPartOfItsCopyIsMendedOrReported(int bytes) throws IOException {
+        open(folder.mount(), SMALL);
+        wal.keepCopyOnce(() -> true);
+        append(1, 100);
+        SimFolder before = folder.copy();
+        append(1, bytes);
+        process.kill();
+        int size = folder.files().get("synced-to").size();
+
+        for (int from = 0; from < size; from += CopySector.BYTES) {
+            for (int length : List.of(CopySector.BYTES, size - from)) {
+                SimFolder copy = folder.copy();
+                copy.files().put(SegmentFile.name(1), before.copy().files().get(SegmentFile.name(1)));
+                copy.files().get("synced-to").write(from, ByteBuffer.allocate(length));
+                try {
+                    open(copy.mount(), SMALL, Wal.Past.THIS_RELEASE);
+                    assertThat(wal.log(1).lastIndex()).isEqualTo(2);
+                } catch (DamagedLogException refused) {
+                    assertThat(refused).hasMessageContaining("synced");
+                }
+            }
+        }
+    }
+
+    @Test
     void aMissingSegmentIsDamage() throws IOException {
         open(folder.mount(), SMALL);
         for (int i = 0; i < 60; i++) {

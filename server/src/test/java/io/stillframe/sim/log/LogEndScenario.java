@@ -158,7 +158,8 @@ public final class LogEndScenario {
             SimFile file = simulator.pick(writing);
             int at = file.anyUnsyncedOffset(random) / BLOCK_BYTES * BLOCK_BYTES;
             files.losePower(random);
-            overwrite(file, at, randomBytes(BLOCK_BYTES));
+            int from = file == files.files().get(SYNCED_TO) ? at : Math.max(at, SEGMENT_HEADER_BYTES);
+            overwrite(file, from, randomBytes(at + BLOCK_BYTES - from));
             count("cuts that garble a block", opens(files, true));
         }
     }
@@ -170,7 +171,6 @@ public final class LogEndScenario {
         harm(files, place, simulator.pick(List.of(Harm.values())), 1);
         boolean opened = opens(files, true);
         count("one bad block", opened);
-        // Any of the block's bytes may be harmed, and the rest of it is older than the last three batches.
         boolean covered = inCopy ? copiedBatches > 0 : copiedBytes() >= place.bytesBeforeEnd();
         if (atRest && covered) {
             assertThat(opened).as("opens with one bad block, at %s", place).isTrue();
