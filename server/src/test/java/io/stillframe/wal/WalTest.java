@@ -187,6 +187,17 @@ class WalTest {
     }
 
     @Test
+    void aCopyThatWasLeftHalfMadeDoesNotHideTheNotes() throws IOException {
+        folder.mount().open("synced-to.new").write(0, new EndCopy(SMALL, 0).content());
+        open(folder.mount(), SMALL);
+        SimFolder before = folder.copy();
+        append(1, 100);
+
+        before.files().put("synced-to", folder.copy().files().get("synced-to"));
+        assertThatThrownBy(() -> open(before.mount(), SMALL)).hasMessageContaining("had been synced up to");
+    }
+
+    @Test
     void aMissingSegmentIsDamage() throws IOException {
         open(folder.mount(), SMALL);
         for (int i = 0; i < 60; i++) {

@@ -171,6 +171,10 @@ public final class LogEndScenario {
         harm(files, place, simulator.pick(List.of(Harm.values())), 1);
         boolean opened = opens(files, true);
         count("one bad block", opened);
+        if (opened) {
+            files.losePower(random);
+            assertThat(opens(files, true)).as("what was mended stays so").isTrue();
+        }
         boolean covered = inCopy ? copiedBatches > 0 : copiedBytes() >= place.bytesBeforeEnd();
         if (atRest && covered) {
             assertThat(opened).as("opens with one bad block, at %s", place).isTrue();
