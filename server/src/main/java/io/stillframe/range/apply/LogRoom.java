@@ -188,11 +188,19 @@ public final class LogRoom {
      * leave at least as much room as they take.
      */
     public boolean turnsAway(RaftMessage.Append append, RaftLog log, boolean stalled) {
-        return (unmeasuredBytes() >= unflushedBytesMax() || (stalled && stalledBytes > spareBytes))
+        return (!hasRoomFor(append) || (stalled && stalledBytes > spareBytes))
                 && (append.previousIndex() > log.lastIndex()
                         || append.entries().stream()
                                 .anyMatch(entry ->
                                         entry.kind() == Entry.Kind.DATA && !LogCommand.isFencing(entry.payload())));
+    }
+
+    /** Its own size counts once half of the room is taken. Before that it does not, so a large one cannot starve. */
+    private boolean hasRoomFor(RaftMessage.Append append) {
+        long roomBytes = unflushedBytesMax() - unmeasuredBytes();
+        return roomBytes > 0
+                && (roomBytes > unflushedBytesMax() / 2
+                        || append.entries().stream().mapToLong(entry -> entry.payload().length).sum() < roomBytes);
     }
 
     /** A flush frees nothing, so what it has stored counts until a measurement has seen it. */
