@@ -18,6 +18,7 @@ the oldest location still needed, which exposes a missing segment at the start o
   one second, and so does every start. The idle log also [notes its end in another file](bugs/wiped-end-of-an-idle-log.md).
   One gap remains: damage that reaches the end of a log which stopped before it fell idle. The machine's memory
   and the peers' record of this node's durable position notice that.
+- **That gap** was closed by a note after each batch, and then by [a second copy](one-trip-for-a-batch.md).
 - **Damage to what was flushed long ago** is [got past by a checkpoint](bugs/damaged-logs-cost-whole-nodes.md).
 - **Recycled segments.** Zeroing a file again doubles the bytes written. A sequence number in each header is cheaper,
   but a user's value could imitate a header and make a tear look like damage. Each use of a file gets a random salt.

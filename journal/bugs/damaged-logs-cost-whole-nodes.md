@@ -27,14 +27,17 @@ the next sum covers that sector again. Sums are masked: the first, bare ones hel
 Confining the loss to the ranges in the bad batch lost: each would need a way to vote without its log.
 In a mixed cluster no sums are written, since 0.7.0 takes one for damage. They cost 4 KiB a second, 0.4% of a busy log, and an XOR of each byte, which was not timed.
 
+**Third fix.** [A copy of the log's last 2 MiB](../one-trip-for-a-batch.md) mends the second that no sum covers yet.
+
 **What remains.** These still cost the node at once:
 
-- Damage behind the first entry that the last checkpoint needs, if it is in the log's last second, takes two sectors of one sum, or lies in a batch of over 8 MiB.
+- Damage behind the first entry that the last checkpoint needs, if the copy lacks it, and it is in the log's last second, takes two sectors of one sum, or lies in a batch of over 8 MiB.
+  The copy lacks batches of over 128 KiB, and all from before the last start.
   The bytes may have held any range's newest entry, which only the other damaged node shares. No vote of such a node is safe.
 - A missing file, a file's header, a file with no readable batch, and a read that the disk refuses.
 - Any damage until every node runs 0.6.0, since earlier releases take a checkpoint for damage.
 
-**Tests.** `DamagedLogsTest`, whose test of the last second is a known issue; the tests of checkpoints and of wiped sectors in `WalTest`; and the
+**Tests.** `DamagedLogsTest`, whose test of damage to both copies is a known issue; the tests of checkpoints and of wiped sectors in `WalTest`; and the
 `checkpoints` scenario, which goes on through crashes with damaged files. It passed 20,000 seeds. Of seven planted bugs it caught five,
 and `WalTest` the other two. On real processes, two nodes with a wiped sector each served every key, and were rebuilt in turn.
 

@@ -49,6 +49,7 @@ record CopySector(long salt, long segmentStart, long location, int length, long 
     }
 
     private static int checksum(ByteBuffer ring, int index) {
-        return Checksums.of(ring, index * BYTES, BYTES - Integer.BYTES) ^ (ring.limit() / BYTES << 16 | index);
+        int sectors = ring.limit() / BYTES;
+        return Checksums.of(ring, index * BYTES, BYTES - Integer.BYTES) ^ ((sectors << 16) | index);
     }
 }

@@ -256,7 +256,8 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
      * Each run writes to a new segment, so the remains of a torn batch are never mixed with new ones. Its first batch,
      * which is empty, records where the old segment ends.
      */
-    private static Recovery.Result withNewSegment(Recovery.Result found, SegmentFile file, SyncedEnd syncedEnd) throws IOException {
+    private static Recovery.Result withNewSegment(Recovery.Result found, SegmentFile file, SyncedEnd syncedEnd)
+            throws IOException {
         LogSegment segment = new LogSegment(file, found.end());
         ByteBuffer batch = ByteBuffer.allocate(BatchHeader.BYTES);
         segment.seal(batch, found.end(), found.changes(), found.keptFrom());

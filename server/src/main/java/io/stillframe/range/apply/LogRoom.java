@@ -200,7 +200,10 @@ public final class LogRoom {
         long roomBytes = unflushedBytesMax() - unmeasuredBytes();
         return roomBytes > 0
                 && (roomBytes > unflushedBytesMax() / 2
-                        || append.entries().stream().mapToLong(entry -> entry.payload().length).sum() < roomBytes);
+                        || append.entries().stream()
+                                        .mapToLong(entry -> entry.payload().length)
+                                        .sum()
+                                < roomBytes);
     }
 
     /** A flush frees nothing, so what it has stored counts until a measurement has seen it. */

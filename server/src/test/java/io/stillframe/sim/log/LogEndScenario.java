@@ -64,7 +64,7 @@ public final class LogEndScenario {
         this.simulator = simulator;
         random = simulator.random();
         machine = simulator.newMachine("node");
-        int segmentBytes = 1024 << random.nextInt(8);
+        long segmentBytes = 1024L << random.nextInt(8);
         options = new WalOptions(segmentBytes * random.nextInt(2, 6), segmentBytes / 2, segmentBytes, 1 << 20);
     }
 
@@ -75,7 +75,9 @@ public final class LogEndScenario {
                 cutWithAGarbledSector();
             }
             folder.losePower(random);
-            assertThat(opens(folder.copy(), false)).as("opens after a power cut").isTrue();
+            assertThat(opens(folder.copy(), false))
+                    .as("opens after a power cut")
+                    .isTrue();
             for (int trial = 0; trial < TRIALS && acknowledged > 0; trial++) {
                 harmOneBlock(atRest);
                 harmBothFiles();
@@ -255,7 +257,8 @@ public final class LogEndScenario {
             }
             case GARBLED -> random.nextBytes(bytes);
             case LOST_WRITE ->
-                ByteBuffer.wrap(bytes).put(asEarlier(place.file(), new SimFile()).read(from, bytes.length));
+                ByteBuffer.wrap(bytes)
+                        .put(asEarlier(place.file(), new SimFile()).read(from, bytes.length));
             case WIPED -> {}
         }
         overwrite(file, from, bytes);
