@@ -149,11 +149,14 @@ groups:
           summary: "Replicas on {{ $labels.instance }} wait for a missing node, and only an operator can do without it"
           description: "'stillframe status' names the node. Start it, or run 'stillframe node lost ID'."
       - alert: StillframeWritesSlow
-        expr: histogram_quantile(0.99, rate(stillframe_write_duration_seconds_bucket[2m])) > 0.05
+        expr: >-
+          histogram_quantile(0.99, rate(stillframe_write_duration_seconds_bucket[2m])) > 0.05
+          or histogram_quantile(0.99, sum without (kind) (rate(stillframe_redis_command_duration_seconds_bucket{kind="write"}[2m]))) > 0.05
         for: 5m
         labels: { severity: page }
         annotations:
           summary: "Write p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+          description: "'stillframe why-slow' names the cause."
       # With no write answered there is no p99, and the rule above is silent.
       - alert: StillframeWritesRefused
         expr: >-

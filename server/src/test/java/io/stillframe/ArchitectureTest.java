@@ -31,7 +31,7 @@ class ArchitectureTest {
     /** From the top down. */
     private static final List<List<String>> LAYERS = List.of(
             List.of("node"),
-            List.of("gateway", "console", "backup", "audit"),
+            List.of("gateway", "console", "backup", "audit", "slow"),
             List.of("archive", "meta"),
             List.of("range"),
             List.of("raft", "wal", "storage"),

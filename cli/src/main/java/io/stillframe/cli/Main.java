@@ -64,6 +64,8 @@ public final class Main {
         commands.put("switchover", () -> new SwitchoverCommand());
         commands.put("reopen", () -> new ReopenCommand());
         commands.put("status", () -> new StatusCommand());
+        commands.put("why-slow", () -> new SlowCommands.WhySlow());
+        commands.put("top", () -> new SlowCommands.Top());
         commands.put("get", () -> new DataCommands.Get());
         commands.put("put", () -> new DataCommands.Put());
         commands.put("del", () -> new DataCommands.Delete());

@@ -22,6 +22,9 @@ import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import io.stillframe.security.Certificates;
+import io.stillframe.slow.Diagnosis;
+import io.stillframe.slow.Kind;
+import io.stillframe.slow.SlowCalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -98,6 +101,43 @@ class NamedUsersTest {
                         .doesNotContain("secret");
             }
         }
+    }
+
+    @Test
+    void whySlowAndTopKeysShowAUserOnlyItsOwnKeys() throws Exception {
+        Path certs = newUser("watcher");
+        try (Jedis redis = redis(certs, "watcher")) {
+            Launcher.eventually("both users' keys are busy", () -> {
+                admin.put(Key.of("e/secret"), ONE);
+                redis.set("d/watcher", "1");
+                return busiest(admin).containsAll(keys("e/secret", "d/watcher"));
+            });
+            try (StillframeClient client = connect(certs)) {
+                redis.set("d/watcher", "1");
+                Launcher.eventually("its key is listed", () -> busiest(client).contains(Key.of("d/watcher")));
+                assertThat(busiest(client).toString()).doesNotContain("secret");
+            }
+        }
+
+        try (StillframeClient client = connect(certs)) {
+            Launcher.eventually("a slow write of another's key is shown without that", () -> {
+                admin.put(Key.of("e/secret"), ONE);
+                Diagnosis found =
+                        client.call(new SlowCalls.WhySlow(Duration.ofSeconds(2).toNanos()), PATIENCE);
+                assertThat(found.toString()).doesNotContain("secret");
+                return found.slowest().stream()
+                        .anyMatch(request -> request.kind() == Kind.WRITE && request.key() == null);
+            });
+        }
+        JsonNode own = cluster.cli().json("why-slow", "--certs", certs);
+        assertThat(own.get("causes").get(0).get("detail").asText()).contains("node");
+        assertThat(own.get("unasked")).isEmpty();
+    }
+
+    private static List<Key> busiest(StillframeClient client) {
+        return client.call(new SlowCalls.TopKeys(), PATIENCE).keys().stream()
+                .map(SlowCalls.KeyRate::key)
+                .toList();
     }
 
     @Test

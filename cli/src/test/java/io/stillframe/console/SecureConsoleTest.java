@@ -60,7 +60,7 @@ class SecureConsoleTest {
     @Test
     void withoutACertificateOnlyProbesAnswer() throws Exception {
         assertThat(get(NO_CERTIFICATE, "/readyz").statusCode()).isEqualTo(200);
-        for (String path : List.of("/", "/metrics", "/api/overview")) {
+        for (String path : List.of("/", "/metrics", "/api/overview", "/api/why-slow")) {
             assertThat(get(NO_CERTIFICATE, path).statusCode()).as(path).isEqualTo(403);
         }
     }
@@ -69,6 +69,7 @@ class SecureConsoleTest {
     void onlyAdminsSeeBackups() throws Exception {
         assertThat(get("read", "/metrics").body()).contains("stillframe_metadata_up 1.0");
         assertThat(get("write", "/api/overview").body()).contains("keyspace").doesNotContain("secret-place");
+        assertThat(get("read", "/api/why-slow").body()).contains("backup_share").doesNotContain("secret-place");
         assertThat(get("admin", "/api/overview").body()).contains("secret-place");
     }
 

@@ -107,6 +107,11 @@ public final class AsyncClient implements AutoCloseable {
         loop.execute(() -> attachments.current().dispatcher().shedLarge());
     }
 
+    /** For a proxy that stays with one cluster. */
+    public void reportDelaysTo(Delays delays) {
+        attachments.current().dispatcher().delays = delays;
+    }
+
     /** See {@link StillframeClient#get}. */
     public CompletableFuture<Version> get(Key key) {
         return getAsOf(key, Request.LATEST);

@@ -2,6 +2,7 @@ package io.stillframe.client;
 
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.KeyLines;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
@@ -22,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each operation to its range's leader, or to whatever it must wait for, until it ends or its time is up. */
@@ -54,6 +56,8 @@ final class Dispatcher {
     final MemoryBudget gathered;
     final Rereads rereads;
     final EarlyDeletes earlyDeletes;
+
+    volatile @Nullable Delays delays;
 
     final AtomicLong highestSeen;
     private final ClusterPin pin;
@@ -285,6 +289,18 @@ final class Dispatcher {
         operation.onStarted();
         scheduleSweep();
         wake(operation);
+    }
+
+    /** Call it once: when the operation is first sent, or has ended unsent. */
+    void reportDelay(Operation<?> operation, Supplier<List<Key>> keys) {
+        Delays listener = delays;
+        if (listener != null && operation.serial > 0) {
+            long nanos = loop.nanoTime() - operation.startNanos;
+            long forKeysNanos = operation.hasBusyKey || operation.awaitsKeys()
+                    ? nanos
+                    : Math.clamp(operation.readyNanos - operation.startNanos, 0, nanos);
+            listener.onWaited(operation.mayWrite(), nanos, forKeysNanos, keys);
+        }
     }
 
     private void dispatchWoken() {

@@ -13,6 +13,7 @@ import java.util.function.Function;
 /** A request that is safe to send any number of times just as it is: a read, or a step of a restore. */
 final class RepeatableOperation<T> extends Operation<T> {
     private final Request request;
+    private boolean delayReported;
     private final long usersTimestamp;
     private final OnPause onPause;
 
@@ -54,6 +55,23 @@ final class RepeatableOperation<T> extends Operation<T> {
     @Override
     Request nextAttempt(RpcConnection connection) {
         return request;
+    }
+
+    @Override
+    void onSent() {
+        reportDelayOnce();
+    }
+
+    @Override
+    void onFinished() {
+        reportDelayOnce();
+    }
+
+    private void reportDelayOnce() {
+        if (!delayReported) {
+            delayReported = true;
+            dispatcher.reportDelay(this, List::of);
+        }
     }
 
     @Override

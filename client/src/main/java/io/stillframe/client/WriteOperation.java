@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A write across groups is in the queues of its anchor's group only. For its other keys see {@link TransactionOrder}.
  */
-final class WriteOperation<T> extends Operation<T> {
+final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>> {
     private static final long[] NOTHING = {};
     private static final long NOT_ISSUED = -1;
 
@@ -175,6 +176,12 @@ final class WriteOperation<T> extends Operation<T> {
     private long lifeNanos() {
         long usedNanos = Math.max(dispatcher.loop.nanoTime() - startNanos, goneNanos.getAsLong());
         return Math.clamp(dispatcher.timeout.toNanos() - usedNanos, 0, Limits.RETRY_WINDOW_NANOS);
+    }
+
+    /** The keys for which it may have waited. */
+    @Override
+    public List<Key> get() {
+        return write.steps().stream().map(Step::key).toList();
     }
 
     @Override
@@ -329,6 +336,7 @@ final class WriteOperation<T> extends Operation<T> {
         if (lane == null) {
             Session.Lane followed = followedLane();
             CachedRange range = requireNonNull(dispatcher.routes.find(key));
+            dispatcher.reportDelay(this, this);
             lane = followed != null ? followed : session.laneFor(range.descriptor.id());
             sequence = session.begin(lane);
         }
@@ -429,6 +437,8 @@ final class WriteOperation<T> extends Operation<T> {
     void onFinished() {
         if (lane != null) {
             session.finish(lane, sequence);
+        } else {
+            dispatcher.reportDelay(this, this);
         }
         places.forEach(session::leave);
         leaveLines();

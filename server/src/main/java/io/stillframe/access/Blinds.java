@@ -88,7 +88,7 @@ record Blinds(KeySet readable) {
             return new FindLeaders.Reply(
                     onlyReadable(keys, terms, 0L), leaders == null ? null : onlyReadable(keys, leaders, 0));
         }
-        return reply;
+        return reply instanceof NamesKeys naming ? naming.showingOnly(readable::contains) : reply;
     }
 
     private <T> List<T> onlyReadable(List<Key> keys, List<T> answers, T blank) {

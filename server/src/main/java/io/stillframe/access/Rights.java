@@ -26,7 +26,9 @@ record Rights(Role role, KeySet readable, KeySet writable) {
             "ListUnsettled",
             "Locate",
             "Now",
-            "NowIn");
+            "NowIn",
+            "TopKeys",
+            "WhySlow");
 
     static Rights of(User user) {
         if (user.admin()) {

@@ -8,6 +8,9 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Futures;
+import io.stillframe.slow.Diagnosis;
+import io.stillframe.slow.Recorder;
+import io.stillframe.slow.SlowCalls;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -22,18 +25,23 @@ public final class Console implements AutoCloseable {
     /** Well within a scraper's usual timeout, so that a scrape succeeds while the metadata group is down. */
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final String NOT_JOINED = "this node has not joined a cluster yet";
+    private static final Duration DIAGNOSED = Duration.ofMinutes(1);
+    private static final Duration DIAGNOSIS_TIMEOUT = Duration.ofSeconds(10);
+
     private final NettyEnvironment environment;
     private final Metrics metrics;
     private @Nullable Channel listener;
     private volatile @Nullable Cluster cluster;
+    private volatile @Nullable Recent<Diagnosis> diagnosis;
     private volatile long lastScannedBytes;
 
     /** Why the last call to the leader failed, which takes longer to find out than a page waits. Null if it did not. */
     private volatile @Nullable String lastFailure;
 
-    public Console(NettyEnvironment environment) {
+    public Console(NettyEnvironment environment, Recorder recorder) {
         this.environment = environment;
-        metrics = new Metrics(environment.memory(), environment.tls());
+        metrics = new Metrics(environment.memory(), environment.tls(), recorder);
     }
 
     /** Opens the port, or throws. Any thread may call the suppliers. The second says why a node that serves is not ready, or null. */
@@ -42,6 +50,7 @@ public final class Console implements AutoCloseable {
                 describe,
                 catchingUp,
                 this::askLeader,
+                this::whySlow,
                 this::scannedBytes,
                 metrics,
                 environment.newWorkers("console", 1));
@@ -51,6 +60,9 @@ public final class Console implements AutoCloseable {
     /** Call it on the control loop, before the node can lead. */
     public void attach(Cluster joined) {
         joined.whenLeading(leader -> Observer.start(joined, leader, environment::wallNanos));
+        diagnosis = new Recent<>(
+                joined.loop(),
+                () -> joined.call(joined.nodeId(), new SlowCalls.WhySlow(DIAGNOSED.toNanos()), DIAGNOSIS_TIMEOUT));
         cluster = joined;
     }
 
@@ -69,6 +81,14 @@ public final class Console implements AutoCloseable {
         }
     }
 
+    private CompletableFuture<Diagnosis> whySlow() {
+        Cluster joined = cluster;
+        Recent<Diagnosis> recent = diagnosis;
+        return joined == null || recent == null
+                ? Futures.failed(ErrorCode.UNAVAILABLE, NOT_JOINED)
+                : CompletableFuture.completedFuture(recent).thenComposeAsync(Recent::get, joined.loop());
+    }
+
     private CompletableFuture<Long> scannedBytes() {
         Cluster joined = cluster;
         return joined == null
@@ -81,7 +101,7 @@ public final class Console implements AutoCloseable {
     private <R> CompletableFuture<R> askLeader(Call<R> call) {
         Cluster joined = cluster;
         if (joined == null) {
-            return Futures.failed(ErrorCode.UNAVAILABLE, "this node has not joined a cluster yet");
+            return Futures.failed(ErrorCode.UNAVAILABLE, NOT_JOINED);
         }
         CompletableFuture<R> answer = joined.callLeader(call);
         answer.whenComplete((_, failure) -> lastFailure = failure == null ? null : Futures.messageOf(failure));

@@ -15,6 +15,7 @@ import io.stillframe.flow.MemoryBudget;
 import io.stillframe.meta.Admin.Description;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.net.Tls;
+import io.stillframe.slow.Recorder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,12 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** This node's metrics, and the cluster's, in Prometheus's text format. */
 final class Metrics {
     final WriteMetrics writes = new WriteMetrics();
-    final RequestMetrics requests = new RequestMetrics(writes);
+    final RequestMetrics requests;
 
     private final NodeMemory memory;
     private final @Nullable Tls tls;
 
-    Metrics(NodeMemory memory, @Nullable Tls tls) {
+    Metrics(NodeMemory memory, @Nullable Tls tls, Recorder recorder) {
+        requests = new RequestMetrics(writes, recorder);
         this.memory = memory;
         this.tls = tls;
     }

@@ -11,6 +11,7 @@ import io.stillframe.meta.PeerWait;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Json;
+import io.stillframe.slow.Diagnosis;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -39,6 +40,7 @@ final class Site {
     private final Supplier<Description> node;
     private final Supplier<@Nullable String> catchingUp;
     private final Leader leader;
+    private final Supplier<CompletableFuture<Diagnosis>> whySlow;
     private final Supplier<CompletableFuture<Long>> scannedBytes;
     private final Metrics metrics;
     private final Executor worker;
@@ -48,12 +50,14 @@ final class Site {
             Supplier<Description> node,
             Supplier<@Nullable String> catchingUp,
             Leader leader,
+            Supplier<CompletableFuture<Diagnosis>> whySlow,
             Supplier<CompletableFuture<Long>> scannedBytes,
             Metrics metrics,
             Executor worker) {
         this.node = node;
         this.catchingUp = catchingUp;
         this.leader = leader;
+        this.whySlow = whySlow;
         this.scannedBytes = scannedBytes;
         this.metrics = metrics;
         this.worker = worker;
@@ -73,6 +77,8 @@ final class Site {
         return switch (path) {
             case "/metrics" -> scrape(node.get());
             case "/api/overview" -> overview(role);
+            case "/api/why-slow" ->
+                whySlow.get().thenApplyAsync(found -> HttpAnswer.ok("application/json", Json.toBytes(found)), worker);
             default -> CompletableFuture.supplyAsync(() -> file(path), worker);
         };
     }

@@ -14,8 +14,11 @@ import org.HdrHistogram.Recorder;
 /** How long a sample of the writes that this node leads take, and where the slowest spend their time. */
 final class WriteMetrics {
     private static final List<Stage> STAGES =
-            Stage.ALL.stream().filter(Stage::isOfWrites).toList();
+            Stage.ALL.stream().filter(stage -> stage != Stage.EARLIER_WRITES).toList();
     private static final double SLOW_PERCENTILE = 99;
+
+    /** Shorter waits would only lower the percentile. */
+    private static final long SLOW_GATEWAY_NANOS_MIN = 1_000_000;
 
     /** Writes are called slow by the percentile of this many before them. */
     private static final int WINDOW_WRITES = 1000;
@@ -55,12 +58,21 @@ final class WriteMetrics {
     void record(Trace write) {
         duration.observe(Unit.nanosToSeconds(write.serviceNanos()));
         boolean slow = isSlow(write.totalNanos());
-        for (Stage stage : STAGES) {
+        for (Stage stage : STAGES.subList(Stage.ARRIVAL.ordinal(), STAGES.size())) {
             double seconds = Unit.nanosToSeconds(write.nanos(stage));
             stages.labelValues(stage.toString()).observe(seconds);
             slowStages.labelValues(stage.toString()).inc(slow ? seconds : 0);
         }
         slowWrites.inc(slow ? 1 : 0);
+    }
+
+    /** A command's gateway counts this, and its leader all other stages. Any thread may call it. */
+    void recordGatewayWait(long nanos) {
+        stages.labelValues(Stage.GATEWAY.toString()).observe(Unit.nanosToSeconds(nanos));
+        if (nanos >= SLOW_GATEWAY_NANOS_MIN && isSlow(nanos)) {
+            slowStages.labelValues(Stage.GATEWAY.toString()).inc(Unit.nanosToSeconds(nanos));
+            slowWrites.inc();
+        }
     }
 
     void watchClock(LongSupplier uncertainty) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.stillframe.backup.feed.FindFeedStart;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.client.Delays;
 import io.stillframe.client.ScanPage;
 import io.stillframe.environment.Environment;
 import io.stillframe.protocol.ChangePage;
@@ -63,6 +64,14 @@ record ClientBackend(
                 highestSeen,
                 large,
                 () -> 0);
+    }
+
+    ClientBackend reportingDelaysTo(Delays delays) {
+        client.reportDelaysTo(delays);
+        if (large != null) {
+            large.reportingDelaysTo(delays);
+        }
+        return this;
     }
 
     @Override

@@ -95,7 +95,8 @@ public final class Gateway implements AutoCloseable {
                 guard,
                 watcher,
                 local.cuts(),
-                loop -> ClientBackend.open(environment, loop, largeLoop, unlimited, self, local));
+                loop -> ClientBackend.open(environment, loop, largeLoop, unlimited, self, local)
+                        .reportingDelaysTo(watcher::onGatewayWait));
     }
 
     /** Call it once the node serves. Cold clients that all look up routes at once delay the first requests. */

@@ -9,9 +9,11 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.rpc.server.RequestWatcher;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -73,8 +75,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         presence = new Presence(channel.eventLoop().ticker()::nanoTime, waitedNanos);
         memory = session.memory();
         this.session = session;
-        scheduler =
-                new Sequencer(backend.forConnection(() -> channel.isOpen() ? presence.goneNanos() : Long.MAX_VALUE));
+        scheduler = new Sequencer(
+                backend.forConnection(() -> channel.isOpen() ? presence.goneNanos() : Long.MAX_VALUE), watcher);
         this.backend = backend;
         parser = new RequestParser(bytes -> memory.gather(session.heldBytes() + bytes));
         long periodNanos = gateway.limits().stallTimeout().toNanos() / CHECKS_PER_STALL_TIMEOUT;
@@ -261,23 +263,27 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             complete(slot, affordable(operation, 0, reply));
             return;
         }
+        long startNanos = System.nanoTime();
+        List<Key> keys = operation.keys();
         ConnectionMemory.Charge charge;
         try {
-            charge = memory.start(heldBytes, operation.keys().size(), session.heldBytes());
+            charge = memory.start(heldBytes, keys.size(), session.heldBytes());
         } catch (Refusal refusal) {
             complete(slot, refusal.reply());
             return;
         }
         scheduler.submit(operation, reply -> {
             memory.finish(charge);
+            if (!keys.isEmpty()) {
+                watcher.onRedisCommand(keys, operation.writes(), startNanos);
+            }
             complete(slot, affordable(operation, heldBytes, reply));
         });
     }
 
     /** Commands that were started while replies were small may all turn out to return large values. */
     private Reply affordable(RedisOperation operation, long requestBytes, Reply reply) {
-        boolean writes =
-                operation instanceof RedisOperation.OrderedWrite || operation instanceof RedisOperation.Deferred;
+        boolean writes = operation.writes();
         // A write cannot be made again, so its reply stays unless it holds much more than its request did.
         if (Reply.heldBytes(reply) <= ConnectionMemory.TINY_BYTES + (writes ? requestBytes : 0)) {
             return reply;

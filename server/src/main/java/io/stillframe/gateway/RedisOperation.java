@@ -27,6 +27,10 @@ sealed interface RedisOperation {
 
     CompletableFuture<Reply> run(Backend backend);
 
+    default boolean writes() {
+        return this instanceof OrderedWrite || this instanceof Deferred;
+    }
+
     /** Needs nothing from the store. */
     record Answer(Reply reply) implements RedisOperation {
         static final Answer OK = new Answer(Reply.OK);

@@ -4,6 +4,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Span;
+import io.stillframe.rpc.server.RequestWatcher;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ final class Sequencer {
             new Reply.Failure(ErrorCode.UNAVAILABLE, "the connection is closing, so the command was not run");
 
     private final Backend backend;
+    private final RequestWatcher watcher;
     private final Map<Key, KeyLane> lanes = new HashMap<>();
 
     /** The spans in use. */
@@ -46,14 +48,24 @@ final class Sequencer {
     private boolean closed;
 
     Sequencer(Backend backend) {
+        this(backend, RequestWatcher.NONE);
+    }
+
+    Sequencer(Backend backend, RequestWatcher watcher) {
+        this.watcher = watcher;
         this.backend = backend;
     }
 
     void submit(RedisOperation operation, Consumer<Reply> onReply) {
-        Task task = new Task(operation, onReply);
-        held.add(task.keys.size() > Limits.ORDINARY_KEYS_MAX ? new Task(alone(operation), onReply) : task);
+        Task plain = new Task(operation, onReply);
+        Task task = plain.keys.size() > Limits.ORDINARY_KEYS_MAX ? new Task(alone(operation), onReply) : plain;
+        held.add(task);
         releaseHeld();
         startReady();
+        if (!task.started) {
+            task.queued = true;
+            task.queuedNanos = System.nanoTime();
+        }
     }
 
     /** What has not started by now never does. Its node is stopping, or its client has gone and may be writing the same keys anew. */
@@ -140,6 +152,11 @@ final class Sequencer {
     }
 
     private void start(Task task) {
+        task.started = true;
+        if (task.queued) {
+            long nanos = System.nanoTime() - task.queuedNanos;
+            watcher.onGatewayWait(task.operation.writes(), nanos, task.keys.isEmpty() ? 0 : nanos, () -> task.keys);
+        }
         for (KeyLane lane : task.lanes) {
             lane.waiting.removeFirst();
             lane.granted = false;

@@ -17,6 +17,12 @@ final class Task {
     final List<Key> keys;
     final List<KeyLane> lanes = new ArrayList<>(1);
     int grantedLanes;
+    boolean started;
+
+    /** Set if it could not start at once. */
+    boolean queued;
+
+    long queuedNanos;
 
     private final Consumer<Reply> onReply;
     private final boolean orderedWrite;

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes clients' requests to the ranges, refusing those that a full disk cannot take, and hands out their traces. */
 final class FrontDoor implements Trace.Listener {
-    private static final int SAMPLED_ONE_IN = 16;
-
     private final int nodeId;
     private final Ranges ranges;
     private final FullPeers fullPeers;
@@ -82,8 +80,10 @@ final class FrontDoor implements Trace.Listener {
 
     @Override
     public void onAnswered(Request request, boolean relayed, Response response, Trace trace) {
+        watcher.onAnswered(request, relayed, response, trace);
         if (request instanceof Request.Attempt write) {
-            if (response instanceof Response.Written && (write.session() + write.sequence()) % SAMPLED_ONE_IN == 0) {
+            if (response instanceof Response.Written
+                    && (write.session() + write.sequence()) % RequestWatcher.SAMPLED_ONE_IN == 0) {
                 writeMicros.recordValue(trace.serviceNanos() / 1_000);
                 governor.recordWrite(trace.serviceNanos());
                 watcher.onWrite(trace);
@@ -125,7 +125,7 @@ final class FrontDoor implements Trace.Listener {
 
     /** A read has no number to choose by, and a counter would be shared by all the network's threads. */
     private static boolean isSampledRead(Trace trace) {
-        return TimeUnit.NANOSECONDS.toMicros(trace.endNanos()) % SAMPLED_ONE_IN == 0;
+        return TimeUnit.NANOSECONDS.toMicros(trace.endNanos()) % RequestWatcher.SAMPLED_ONE_IN == 0;
     }
 
     /** A full leader is about to hand its lease over, so the client should retry, unless a majority is full too. */

@@ -12,6 +12,7 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
 import io.stillframe.security.CertificateWatch;
+import io.stillframe.slow.Watch;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -62,9 +63,11 @@ final class Incarnation {
         closers.push(directory::closeStore);
         closers.push(environment::close);
         try {
-            Console console = new Console(environment);
+            Watch watch = new Watch(environment, options.dir());
+            Console console = new Console(environment, watch.recorder());
             Supplier<List<String>> warnings = tls == null ? List::of : watchCertificates(tls);
             Consumer<Cluster> onJoined = cluster -> {
+                watch.attach(cluster);
                 cluster.reportWarnings(warnings);
                 cluster.reportWarnings(audit::warnings);
                 SetAsideData.watch(
@@ -87,6 +90,8 @@ final class Incarnation {
                     guard,
                     new Node.Watcher(onJoined.andThen(console::attach), console.requestWatcher()));
             closers.push(node::close);
+            watch.start(node);
+            closers.push(watch::close);
             console.watchClock(node::clockUncertaintyNanos);
             console.listen(endpoints.listen(NodeOptions.HTTP_PORT_OFFSET), node::describe, node::catchingUp);
             closers.push(console::close);

@@ -13,6 +13,7 @@ import io.stillframe.governor.Governor;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Join;
+import io.stillframe.meta.Member;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.agent.RightsLease;
@@ -21,6 +22,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.Route;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.MetaLease;
@@ -33,6 +35,7 @@ import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.rpc.server.RpcServer;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import io.stillframe.slow.Watch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -49,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * simulator runs the same wiring as production. It listens at once, and then loads its identity, joins a cluster if it
  * is in none, and opens its replicas.
  */
-public final class Node implements Self, OwnNode {
+public final class Node implements Watch.Host, Self, OwnNode {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private static final Duration INIT_TIMEOUT = Duration.ofSeconds(60);
@@ -138,6 +141,24 @@ public final class Node implements Self, OwnNode {
     public @Nullable Version latestAtHand(Key key) {
         Ranges ranges = ranges();
         return ranges == null || !ranges.readsAlone(key) ? null : ranges.latestAtHand(key);
+    }
+
+    @Override
+    public CompletableFuture<List<Member>> members() {
+        return services.thenApplyAsync(
+                _ -> Objects.requireNonNull(replicas).roster().view().members(), loop);
+    }
+
+    @Override
+    public List<Integer> followersOf(Key key) {
+        Ranges ranges = ranges();
+        Route route = ranges == null ? null : ranges.route(key);
+        return route == null
+                ? List.of()
+                : route.range().voters().stream()
+                        .filter(voter -> voter != nodeId())
+                        .sorted()
+                        .toList();
     }
 
     @Override

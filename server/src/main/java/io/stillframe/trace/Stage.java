@@ -27,17 +27,13 @@ public enum Stage {
     APPLY,
     /** A read, for writes of its keys that are in flight. */
     EARLIER_WRITES,
-    /** A read, for the cache or the disk. */
+    /** A read, for the cache or the disk. A write, for cold keys that it or an earlier one depends on. */
     STORE,
     COMMIT_WAIT,
     /** Until the network loop has written the answer. */
     REPLY;
 
     public static final List<Stage> ALL = List.of(values());
-
-    public boolean isOfWrites() {
-        return this != EARLIER_WRITES && this != STORE;
-    }
 
     @Override
     public String toString() {

@@ -1,9 +1,10 @@
-// Polls the node for an overview of the cluster, and draws it.
+// Polls the node for an overview of the cluster and a diagnosis of its slowest requests, and draws them.
 
 import { drawKeyspace, drawLatency } from "./charts.js";
 import { badge, bytes, count, duration, element, fill, millis, table, time, toMillis } from "./dom.js";
 
 const REFRESH_MILLIS = 2000;
+const DIAGNOSIS_MILLIS = 5000;
 const NEVER = "9223372036854775807";
 const ADMINS_ONLY = "Shown to admins only.";
 
@@ -66,10 +67,15 @@ function drawNodes({ status, export_slots }) {
 
 function progress(job) {
   if (job.lag_seconds != null) return `standby, ${duration(job.lag_seconds)} behind`;
-  const percent = `${Math.floor(job.progress * 100)}%`;
-  const bar = element("span", "bar");
-  bar.style.setProperty("--done", percent);
-  return element("span", "", bar, percent);
+  return bar(job.progress);
+}
+
+const percent = (share) => `${Math.floor(share * 100)}%`;
+
+function bar(share) {
+  const filled = element("span", "bar");
+  filled.style.setProperty("--done", percent(share));
+  return element("span", "", filled, percent(share));
 }
 
 function keeps(schedule) {
@@ -131,12 +137,36 @@ function draw(overview) {
   drawProtections(overview);
 }
 
+function drawDiagnosis({ slow_requests, slow_mean_millis, backup_share, causes, unasked }) {
+  const missing = unasked.length ? `, without node ${unasked.map(({ node }) => node).join(", ")}` : "";
+  fill("slow-note", `${count(slow_requests)} in the last minute, of ${millis(slow_mean_millis * 1000)} on average${missing}`);
+  fill("backup-share", "Backups caused ", element("strong", "", percent(backup_share)), " of their time.");
+  fill("causes", table(causes, "No request was slow.", {
+    Cause: ({ cause }) => cause.replace("_", " "),
+    Share: ({ share }) => bar(share),
+    Detail: ({ detail }) => element("span", "detail", detail),
+  }));
+}
+
+async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(10_000) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+async function diagnose() {
+  try {
+    drawDiagnosis(await get("api/why-slow"));
+  } catch (error) {
+    fill("slow-note", `out of date: ${error.message}`);
+  }
+  setTimeout(diagnose, DIAGNOSIS_MILLIS);
+}
+
 async function refresh() {
   const page = document.querySelector("main");
   try {
-    const response = await fetch("api/overview", { signal: AbortSignal.timeout(10_000) });
-    if (!response.ok) throw new Error(await response.text());
-    draw(await response.json());
+    draw(await get("api/overview"));
     page.classList.remove("stale");
   } catch (error) {
     page.classList.add("stale");
@@ -146,3 +176,4 @@ async function refresh() {
 }
 
 refresh();
+diagnose();

@@ -10,6 +10,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.Simulator;
+import io.stillframe.slow.Recorder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -82,11 +83,12 @@ class SiteTest {
             }
         };
         Metrics metrics =
-                new Metrics(new Simulator(1).newMachine("node").start().memory(), null);
+                new Metrics(new Simulator(1).newMachine("node").start().memory(), null, new Recorder(System::nanoTime));
         return new Site(
                 () -> node,
                 () -> catchingUp,
                 none,
+                () -> Futures.failed(ErrorCode.UNAVAILABLE, "no diagnosis"),
                 () -> CompletableFuture.completedFuture(0L),
                 metrics,
                 Runnable::run);

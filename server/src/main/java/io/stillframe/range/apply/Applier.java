@@ -327,6 +327,7 @@ public final class Applier {
         List<Entry> waiting =
                 task.entries().subList(result.outcomes().size(), task.entries().size());
         Custody custody = replica.hold(Custody.Reason.COLD_KEYS);
+        replica.onParked();
         coldKeys.fetch(
                 custody,
                 waiting,

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.state.WriteOutcome;
+import io.stillframe.trace.Stage;
 import io.stillframe.trace.Trace;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -79,6 +80,15 @@ final class Proposals {
         traces.clear();
         while (!pending.isEmpty() && pending.getLast().index() > commit) {
             answer(pending.removeLast(), new WriteOutcome.Unsettled());
+        }
+    }
+
+    void onParked(long commit) {
+        for (Proposal write : pending) {
+            if (write.index() > commit) {
+                return;
+            }
+            write.trace().begin(Stage.STORE);
         }
     }
 
