@@ -20,6 +20,11 @@ final class ThreadClocks implements AutoCloseable {
     /** So many of the busiest serving threads are read at each tick. Each keeps a file open. */
     private static final int FOLLOWED_MAX = 8;
 
+    /** Most of a node's threads are idle readers, and opening their files would be most of a survey's cost. */
+    private static final long IDLE_NANOS_MAX = 1_000_000;
+
+    private static final int IDLE_READ_ONE_IN = 8;
+
     // Numbers in a thread's schedstat, and in its io.
     private static final int RAN = 0;
     private static final int WAITED = 1;
@@ -34,6 +39,7 @@ final class ThreadClocks implements AutoCloseable {
 
     private static final class Counted {
         ThreadRole role = ThreadRole.UPKEEP;
+        boolean isPooled;
         int surveys;
         long ranNanos;
         long waitedNanos;
@@ -117,7 +123,12 @@ final class ThreadClocks implements AutoCloseable {
             Counted thread = threads.computeIfAbsent(id, _ -> new Counted());
             // A thread has its parent's name until it first runs.
             if (thread.surveys++ < 2) {
-                thread.role = ThreadRole.of(ProcFile.text(THREADS + id + "/comm"));
+                String name = ProcFile.text(THREADS + id + "/comm");
+                thread.role = ThreadRole.of(name);
+                thread.isPooled = name.startsWith("read-");
+            }
+            if (thread.activeNanos < IDLE_NANOS_MAX && thread.isPooled && thread.surveys % IDLE_READ_ONE_IN != 1) {
+                continue;
             }
             long[] clocks = ProcFile.numbers(ProcFile.text(THREADS + id + "/schedstat"), 2);
             long ranNanos = Math.max(0, clocks[RAN] - thread.ranNanos);

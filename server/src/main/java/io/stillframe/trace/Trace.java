@@ -92,9 +92,16 @@ public abstract class Trace implements Traced {
 
     /** Counts the running stage up to now. */
     public final void end() {
-        long nowNanos = nanoTime.getAsLong();
-        add(stage, nowNanos - sinceNanos);
-        sinceNanos = nowNanos;
+        endAs(stage);
+    }
+
+    /** Counts the time since the last step as another stage's. The running one goes on. */
+    public final void endAs(Stage actual) {
+        if (this != NONE) {
+            long nowNanos = nanoTime.getAsLong();
+            add(actual, nowNanos - sinceNanos);
+            sinceNanos = nowNanos;
+        }
     }
 
     /** To three digits, and at most 65 s. */

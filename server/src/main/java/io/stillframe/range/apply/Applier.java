@@ -327,12 +327,12 @@ public final class Applier {
         List<Entry> waiting =
                 task.entries().subList(result.outcomes().size(), task.entries().size());
         Custody custody = replica.hold(Custody.Reason.COLD_KEYS);
-        replica.onParked();
         coldKeys.fetch(
                 custody,
                 waiting,
                 result.coldKeys(),
                 resumption -> {
+                    replica.onColdKeysRead();
                     resumable.add(resumption);
                     scheduler.requestRound();
                 },

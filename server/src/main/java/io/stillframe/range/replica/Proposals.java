@@ -83,12 +83,12 @@ final class Proposals {
         }
     }
 
-    void onParked(long commit) {
+    void onColdKeysRead(long commit) {
         for (Proposal write : pending) {
             if (write.index() > commit) {
                 return;
             }
-            write.trace().begin(Stage.STORE);
+            write.trace().endAs(Stage.STORE);
         }
     }
 
