@@ -1,0 +1,92 @@
+# Saying what the slowest requests waited for
+
+## The problem
+
+An operator who saw p99 rise during a backup could not tell whether the backup was to blame. We could not either: tracing the tail of 0.7.1 took a
+kernel tracer and two probes. The product had stage metrics, with four gaps:
+
+- They covered one write in 16 and no reads, so the slowest requests were mostly missed.
+- Waits for a key, a lease, the followers' time and a transaction's votes all counted as `queue`.
+- A stage says where a request was, and not why. A sync that takes 40 ms may have waited for the disk, or for a core.
+- 200 Redis clients that set the same three keys waited 1.8 s each, and the metrics showed under 0.1 s. The wait was in the gateway's own client.
+
+## Timing every request
+
+| Option | Verdict |
+|---|---|
+| Keep the sample, and raise it at low rates | Not built. It misses the slowest request of a short stall, and an unsampled request still needs a branch at each hook |
+| A trace object beside the reply | Not built. It is one more allocation, and an array of stages a second |
+| **The trace is the reply** | Chosen. A request had two lambdas for its answer. It now has one object, which is its reply, its trace and the task that sends the answer |
+
+The 15 stages are half floats of milliseconds in four `long` fields, which gives three digits up to 65 s. Code names the stage that begins, and not
+the one that ends, so a write can go back to `key` or `queue`. `WriteTrace`, `ReadTimer` and the server's third timer of reads are gone. The metrics and
+the governor still take one request in 16, now from the same trace.
+
+The cost, in a loop on one core with the node's JVM flags:
+
+| | Clock readings, at 27 ns | Trace and record together | Allocated |
+|---|--:|--:|---|
+| A get | 6 | 280 ns | The trace's fields, which take 88 bytes as an object of their own |
+| A write | 9 | 410 ns | The same |
+
+That is 0.4% of the 87 µs of a cold operation, and 2% of the 15 µs at the peak. It was not measured end to end, where it is below the noise between
+runs. A write also reads cluster time once, for its `arrival`. A prepare that stays on its coordinator's node is the one request that gains an object. There is
+no lock, system call, timer or thread change.
+
+The watch's thread took 12 ms a second on a loaded node with 140 threads, before it learnt to skip idle readers. It is not the pulse, which runs in the
+simulator too, and must have no other work.
+
+## Keeping them
+
+A threshold for "slow" fails both ways. A fixed one records nothing on a fast cluster and everything in an incident. Each second's own p99
+dilutes an incident: in five minutes with ten bad seconds, the 290 good seconds' tails outweigh it. So each node counts all requests in grades of
+latency that double, and keeps a uniform sample of eight from each grade, thread and second. The slowest 1% are chosen when someone asks, from all nodes'
+counts for that period. That takes two rounds of calls. A kept request allocates, which a few dozen of each grade do in a second.
+
+## From stages to causes
+
+Every 25 ms a thread reads how long the eight busiest serving threads have waited for a core (`schedstat`), how late it woke itself, the collector's pauses,
+and whether the heap is full. ZGC has no counter for its allocation stalls. A flight recording has them, but was not tried, since a heap that is 97% full was
+enough to name the collector.
+
+**The first rule was wrong.** It took the share of the time in which the serving threads had no core off every stage. On crowded cores that share is
+near 1, so it swallowed every other cause. With three nodes and the load on three cores:
+
+| Planted | It said |
+|---|---|
+| 25 ms on each sync | `core` 83%, `log` 11% |
+| A round trip of 60 ms | `core` 88%, `peer` 11% |
+| 30 ms on each read | `core` 82%, `cold_read` 13% |
+
+A request that sleeps on a disk does not care that the network loop has no core meanwhile. It needs one as the wait begins and ends. So such a stage now loses at most
+two single waits for a core, and only a stage in a loop's queue loses the whole share. Linux gives the total wait and the number of turns, and the
+longest wait is guessed as the total over the square root of that number.
+
+A write whose range was parked for cold keys was first marked when the range parked. That missed the writes that committed meanwhile, and 40% of a
+planted slow read showed as `store`. They are now charged when the keys have come.
+
+## The backups' share
+
+| Measure | Fails when |
+|---|---|
+| The slow requests that overlap a backup | A backup runs at all |
+| Latency with the backup against without | Something else begins with it, or the backup never ends |
+| The backups' share of the resource waited for | They only soak up idle cores, while requests wait for each other |
+
+The share is the lower of the last two, which fail in different cases. The other rows were only reasoned. Three details came from thinking through planted cases:
+
+- Nodes on one machine see each other's exports as strangers. So nodes report their boot id, cores and device, and the judge adds up those that match.
+- A node that its own requests fill would blame a small backup for all, if requests did not count as users of the CPU. Counted in full, they
+  would excuse a backup that takes half the machine. They count by their load on the cores.
+- The backup moves most of a disk's bytes even when a slow sync has another cause. So its share of bytes is scaled by how busy the device was.
+
+## Planted causes
+
+RESULTS
+
+## What it cannot see
+
+- A read's wait in a socket before a starved loop reads it. Writes show that, since clients date them.
+- A Java client's own line for a hot key. Telling the node would change the wire format.
+- A backup that fills the network, or empties the page cache.
+- The rule for disks is tested only with made-up figures.
