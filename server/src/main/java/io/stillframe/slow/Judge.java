@@ -104,19 +104,19 @@ final class Judge {
         ofNodes.forEach((node, period) -> machines.put(
                 node,
                 Machine.of(
-                        period.usage(),
+                        period,
                         sharing(node, Probe.Hardware::cores, ofNodes),
                         sharing(node, Probe.Hardware::disk, ofNodes))));
         return machines;
     }
 
-    private List<Usage> sharing(
+    private List<SlowCalls.Period> sharing(
             int node, Function<Probe.Hardware, String> part, Map<Integer, SlowCalls.Period> ofNodes) {
         Function<Integer, String> partOf =
                 id -> part.apply(Objects.requireNonNull(nodes.get(id)).hardware());
         return ofNodes.entrySet().stream()
                 .filter(other -> partOf.apply(other.getKey()).equals(partOf.apply(node)))
-                .map(other -> other.getValue().usage())
+                .map(Map.Entry::getValue)
                 .toList();
     }
 

@@ -77,6 +77,7 @@ final class Ledger {
         return new SlowCalls.Period(
                 number,
                 slot.usage,
+                slot.usual,
                 cut.count(slot.counts),
                 Slot.sum(slot.unusualNanos, cut),
                 waits.entrySet().stream()

@@ -17,6 +17,9 @@ record Machine(
         double backupsDisk,
         double withoutCore,
         double longestWaitNanos) {
+    /** What has the cores on good days too is a smaller part of why this one is bad. */
+    private static final double WEIGHT_OF_USUAL_USE = 0.25;
+
     enum Taker {
         BACKUPS,
         COLLECTOR,
@@ -25,21 +28,15 @@ record Machine(
         OTHER_PROCESSES
     }
 
-    /** The lists have the usage of all the cluster's nodes on the same cores and the same disk, this one's included. */
-    static Machine of(Usage own, List<Usage> onCores, List<Usage> onDisk) {
-        double backups = sum(onCores, Usage.Figure.BACKUP_NANOS);
-        double collector = sum(onCores, Usage.Figure.COLLECTOR_NANOS);
-        double upkeep = sum(onCores, Usage.Figure.UPKEEP_NANOS);
-        double serving = sum(onCores, Usage.Figure.SERVING_NANOS);
-        double others = own.rate(Usage.Figure.BUSY_NANOS) - backups - collector - upkeep - serving;
-        // Requests come in short pieces, so they keep each other from a core only when they nearly fill the machine.
-        double load = Math.min(1, serving / Math.max(1, own.rate(Usage.Figure.CORE_NANOS)));
-        Map<Taker, Double> cores = new EnumMap<>(Map.of(
-                Taker.BACKUPS, backups,
-                Taker.COLLECTOR, collector,
-                Taker.UPKEEP, upkeep,
-                Taker.REQUESTS, Math.max(Double.MIN_NORMAL, serving * load),
-                Taker.OTHER_PROCESSES, Math.max(0, others)));
+    /** The lists have all the cluster's nodes on the same cores and the same disk, this one included. */
+    static Machine of(SlowCalls.Period node, List<SlowCalls.Period> onCores, List<SlowCalls.Period> onDisk) {
+        Usage own = node.usage();
+        Map<Taker, Double> cores =
+                takers(own, onCores.stream().map(SlowCalls.Period::usage).toList());
+        Map<Taker, Double> usual = takers(
+                node.usual(), onCores.stream().map(SlowCalls.Period::usual).toList());
+        cores.replaceAll(
+                (taker, used) -> used - (1 - WEIGHT_OF_USUAL_USE) * Math.min(used, usual.getOrDefault(taker, 0.0)));
         double all = cores.values().stream().mapToDouble(used -> used).sum();
         cores.replaceAll((_, used) -> used / all);
         double ownBackups = own.rate(Usage.Figure.BACKUP_NANOS);
@@ -47,9 +44,27 @@ record Machine(
         return new Machine(
                 cores,
                 ownWork == 0 ? 0 : ownBackups / ownWork,
-                diskShare(own, onDisk),
+                diskShare(own, onDisk.stream().map(SlowCalls.Period::usage).toList()),
                 own.rate(Usage.Figure.WITHOUT_CORE_NANOS),
                 own.rate(Usage.Figure.LONGEST_WAIT_NANOS) * Watch.SLOT.toNanos());
+    }
+
+    private static Map<Taker, Double> takers(Usage own, List<Usage> onCores) {
+        double jobs = sum(onCores, Usage.Figure.JOBS_NANOS);
+        boolean backupsWork = onCores.stream().anyMatch(Usage::hasBackupWork);
+        double backups = sum(onCores, Usage.Figure.BACKUP_NANOS) + (backupsWork ? jobs : 0);
+        double collector = sum(onCores, Usage.Figure.COLLECTOR_NANOS);
+        double upkeep = sum(onCores, Usage.Figure.UPKEEP_NANOS) + (backupsWork ? 0 : jobs);
+        double serving = sum(onCores, Usage.Figure.SERVING_NANOS);
+        double others = own.rate(Usage.Figure.BUSY_NANOS) - backups - collector - upkeep - serving;
+        // Requests come in short pieces, so they keep each other from a core only when they nearly fill the machine.
+        double load = Math.min(1, serving / Math.max(1, own.rate(Usage.Figure.CORE_NANOS)));
+        return new EnumMap<>(Map.of(
+                Taker.BACKUPS, backups,
+                Taker.COLLECTOR, collector,
+                Taker.UPKEEP, upkeep,
+                Taker.REQUESTS, Math.max(Double.MIN_NORMAL, serving * load),
+                Taker.OTHER_PROCESSES, Math.max(0, others)));
     }
 
     /** The chance that a request finds the device at work for a backup. A collection may be on another device. */

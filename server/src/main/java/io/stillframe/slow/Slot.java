@@ -23,6 +23,9 @@ final class Slot {
     final long endNanos;
     final Usage usage;
 
+    /** What a second of like load uses while no backup runs. */
+    Usage usual = Usage.NONE;
+
     /** Prepares are left out of these. */
     final long[] counts = new long[Grades.COUNT];
 
@@ -65,6 +68,7 @@ final class Slot {
                 slots.getLast().endNanos,
                 slots.stream().map(slot -> slot.usage).reduce(Usage.NONE, Usage::plus));
         for (Slot slot : slots) {
+            joined.usual = joined.usual.plus(slot.usual);
             for (int grade = 0; grade < Grades.COUNT; grade++) {
                 joined.counts[grade] += slot.counts[grade];
                 joined.nanos[grade] += slot.nanos[grade];

@@ -39,7 +39,8 @@ public final class SlowCalls {
     record NodeWaits(Probe.Hardware hardware, List<Period> periods, List<SlowRequest> slowest) {}
 
     /** The newest has number 0. */
-    record Period(long number, Usage usage, double slowRequests, double unusualNanos, List<Waited> waits) {}
+    record Period(
+            long number, Usage usage, Usage usual, double slowRequests, double unusualNanos, List<Waited> waits) {}
 
     record Waited(Slot.Item item, double nanos) {}
 }

@@ -18,6 +18,8 @@ enum ThreadRole {
             "large-"),
     /** Restores, imports, fingerprints and feeds use some of these too. */
     BACKUP(Usage.Figure.BACKUP_NANOS, "export", "backup-", "sdk-", "aws-"),
+    /** It works for backups while there are any, and for the audit and the console. */
+    JOBS(Usage.Figure.JOBS_NANOS, "jobs"),
     COLLECTOR(Usage.Figure.COLLECTOR_NANOS, "ZWorker", "ZDriver", "ZDirector", "ZUn", "GC Thread", "G1 ", "Shenandoah"),
     UPKEEP(Usage.Figure.UPKEEP_NANOS, "");
 

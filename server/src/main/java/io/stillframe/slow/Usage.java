@@ -15,6 +15,7 @@ record Usage(Map<Figure, Long> figures) {
         /** By the node's own threads; see {@link ThreadRole}. */
         SERVING_NANOS,
         BACKUP_NANOS,
+        JOBS_NANOS,
         COLLECTOR_NANOS,
         UPKEEP_NANOS,
         /** For how long its serving threads waited for a core. */
@@ -27,6 +28,12 @@ record Usage(Map<Figure, Long> figures) {
         /** What its backup threads and its others read and wrote, on any device. */
         BACKUP_BYTES,
         OTHER_BYTES
+    }
+
+    private static final double QUIET_CORES_MAX = 0.01;
+
+    boolean hasBackupWork() {
+        return rate(Figure.BACKUP_NANOS) >= QUIET_CORES_MAX;
     }
 
     long get(Figure figure) {

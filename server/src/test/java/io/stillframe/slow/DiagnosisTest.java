@@ -110,6 +110,19 @@ class DiagnosisTest {
     }
 
     @Test
+    void aNeighbourThatDidNoHarmBeforeIsLittleExcuseForABackup() {
+        one.usage = usage(0, 0, 2);
+        for (int second = 0; second < 10; second++) {
+            one.second(Map.of(Stage.QUEUE, 2), 100);
+        }
+        one.withoutCore = 1;
+        one.usage = usage(0, 2, 2);
+        one.second(Map.of(Stage.QUEUE, 40), 100);
+
+        assertFound(Cause.CORE, "job 7", 0.8);
+    }
+
+    @Test
     void aNodeThatItsOwnRequestsFillDoesNotBlameASmallBackup() {
         one.withoutCore = 1;
         one.usage = usage(3.7, 0.3, 0);
