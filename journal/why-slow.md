@@ -80,9 +80,25 @@ The share is the lower of the last two, which fail in different cases. The other
   would excuse a backup that takes half the machine. They count by their load on the cores.
 - The backup moves most of a disk's bytes even when a slow sync has another cause. So its share of bytes is scaled by how busy the device was.
 
+**The first measure of CPU excused a guilty backup.** Four unthrottled fulls on nodes of one core took the slowest 1% from 15 ms to 66, and got a share of 0.21. Their
+threads run at nice 10, and had only 17% of the core. The jobs' loop took 9% more for them, and counted as upkeep. Requests and upkeep had the rest, as they did
+when all was well. So the jobs' loop now counts with backups while they work, and what others usually take counts a quarter.
+
 ## Planted causes
 
-RESULTS
+`bench/why-slow` plants each cause in three nodes of three cores, under the payments mix, with their data in memory. Each is planted alone, and again together
+with fulls at 10 MiB/s. These are from one run at 10,000 requests a second, before the last change above:
+
+| Planted | Slowest 1%, ms | First cause | Backups' share beside a backup |
+|---|--:|---|--:|
+| Nothing | 6 | `peer` 48% | 0.04 |
+| 25 ms on each sync | 84 | `log` 90% | 0.00 |
+| One node 60 ms from the others | 134 | `peer` 95%, naming it | 0.00 |
+| 40% of each core stolen | 49 | `core` 97%, other processes | 0.05 |
+| One node stopped for 0.2 s in every 2 | 61 | `core` 86%, paused | 0.02 |
+| 100 Redis clients on two keys | 332 | `key` 100%, naming them | 0.00 |
+| 30 ms on each read | 1,242 | `cold_read` 55% | 0.00 |
+| Heaps of 160 MiB, and scans | 1,647 | `collector` 70% | 0.04 |
 
 ## What it cannot see
 
