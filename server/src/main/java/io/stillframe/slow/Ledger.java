@@ -125,7 +125,7 @@ final class Ledger {
                 host.nodeId(),
                 sample.kind(),
                 keyOf(sample),
-                SlowRequest.millisOf(sample.totalNanos()),
+                SlowRequest.millisOf((double) sample.totalNanos()),
                 stages,
                 causes);
     }
