@@ -36,7 +36,7 @@ one part for a usual collection, and 61 for 250,000 backups.
 |---|---|
 | A deletion races the take-over | Each is an entry of the log that follows a reading in which the other is absent. The loser is refused |
 | The lender is damaged or gone | `Standing.LENDER_LOST`. A purpose that bars it applies to the lender too, so a schedule exports a full, and a restore goes round or is refused |
-| The restore was wrong | A borrowed full is never trusted, and nothing is pruned on its word. A real full is due at once. An exported one is compared with it by `backup verify`, and a merged one is proved against the cluster |
+| The restore was wrong | A borrowed full is never trusted, and nothing is pruned on its word. A real full follows. An exported one is compared with it by `backup verify`, and a merged one is proved against the cluster |
 | Restored rows have their own timestamps, and borrowed rows have B | Both sides of a proof's sample count any earlier timestamp as B. The audit's own walk still compares them all |
 | A former source returns, and its schedule fills the "gap" since it left | That would export all that it applied as a standby. Nothing before a cluster's newest borrowed full counts as a gap |
 | A repair rebuilds a range from the backups | It reads the borrowed rows like any full's |
@@ -60,4 +60,6 @@ The leader reads what the owner has written, waits, and reads again. Merged full
 Watching 9 s always would leave no time for the first round. So the watch takes 4 s, and for an idle owner until 9 s after its last round, but at most 8.5 s.
 
 The simulator's ninth seed still missed the ten seconds: the long watch, and then a write just after the first round. For three seconds after a borrowed full, rounds now come each second.
+One seed in 400 then missed them again. At an `export.rate` of 1 KiB, one value of the real full put the rate in debt for over a second, and the round waited. So the real full
+now begins ten seconds later, and until then rounds go at the pace of a restore's rows. They still give way to requests.
 An owner that backs up only hourly is not seen. A file that the owner must answer would see it, but would cost every cluster a request every few seconds, and 0.7.1 would not answer.

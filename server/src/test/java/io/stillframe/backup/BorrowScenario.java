@@ -178,7 +178,7 @@ public final class BorrowScenario {
 
     private void takeOver() {
         owner.set("export.rate", "1KiB");
-        write();
+        owner.load(simulator.pick(List.of(1, KEYS)), VALUE_BYTES);
         long startNanos = simulator.nowNanos();
         inherited = !owner.call(new ScheduleCalls.ListSchedules()).schedules().isEmpty();
         ScheduleInfo resumed = owner.call(

@@ -52,7 +52,10 @@ public final class ContinuousBackup implements AutoCloseable {
     /** A round ends this far back, since a node can call a range quiet only for a time that it knows to have passed. */
     private static final Duration SETTLED = Duration.ofMillis(100);
 
-    /** For one period after a borrowed full, rounds come so often. The watch for a live owner may have used most of the ten seconds. */
+    /** For so long after a full is borrowed, rounds are not bound by {@code export.rate}, and no real full begins. */
+    public static final Duration HEAD_START = Duration.ofSeconds(10);
+
+    /** For one usual period of that, they come so often. The watch for a live owner may have used most of the ten seconds. */
     private static final Duration FIRST_PERIOD = Duration.ofSeconds(1);
 
     /** What the rounds need of their schedule. */
@@ -91,7 +94,7 @@ public final class ContinuousBackup implements AutoCloseable {
         }
 
         boolean isFree() {
-            Duration period = number == 0 && nowNanos() - hurriesUntilNanos < 0 ? FIRST_PERIOD : PERIOD;
+            Duration period = number == 0 && isWithinFirst(PERIOD) ? FIRST_PERIOD : PERIOD;
             return running == null && nowNanos() - startedAtNanos >= period.toNanos() && !awaitsMending();
         }
 
@@ -112,7 +115,8 @@ public final class ContinuousBackup implements AutoCloseable {
                 Supplier<CompletableFuture<?>> first,
                 Consumer<RoundExport> onSaved) {
             RoundId id = new RoundId(term.cluster().clusterId(), number, from, asOf);
-            RoundExport round = new RoundExport(term, times, collection, schedule, id, serials, setbacks);
+            RoundExport round = new RoundExport(
+                    term, times, collection, schedule, id, number == 0 && isWithinFirst(HEAD_START), serials, setbacks);
             boolean followsPause = number == 0 && nowNanos() - startedAtNanos >= 2 * PERIOD.toNanos();
             running = round;
             startedFrom = from;
@@ -174,7 +178,8 @@ public final class ContinuousBackup implements AutoCloseable {
     private final Level shortest;
     private final Level wider;
     private final Idleness idleness;
-    private final long hurriesUntilNanos;
+    private final boolean followsBorrowedFull;
+    private final long begunAtNanos;
     private long lastSuccess;
     private long lookedAt;
     private boolean closed;
@@ -201,10 +206,10 @@ public final class ContinuousBackup implements AutoCloseable {
         // The geometric mean makes the longest chain shortest: as many rounds of each width as of the other.
         foldNanos = Math.min(BACKLOG_MAX.toNanos(), (long) Math.sqrt((double) PERIOD.toNanos() * incrementalGapNanos));
         readBacks = new ReadBacks(term, crew, schedule, "folding");
-        boolean isFirst = Borrowing.birthOf(term)
+        followsBorrowedFull = Borrowing.birthOf(term)
                 .filter(birth -> birth.at() == host.reach().saved())
                 .isPresent();
-        hurriesUntilNanos = nowNanos() + (isFirst ? PERIOD.toNanos() : 0);
+        begunAtNanos = nowNanos();
         shortest = new Level(0);
         wider = new Level(1);
         idleness = new Idleness(term, times);
@@ -336,6 +341,10 @@ public final class ContinuousBackup implements AutoCloseable {
             LOG.info("The continuous backup of schedule {} waits: {}", schedule, reason);
         }
         return reason;
+    }
+
+    private boolean isWithinFirst(Duration time) {
+        return followsBorrowedFull && nowNanos() - begunAtNanos < time.toNanos();
     }
 
     private long nowNanos() {

@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * starts from the same time.
  *
  * <p>Keys open as soon as a restore or an import has loaded them, and no later moment can be restored without those
- * rows. So the shortest round reads such keys in a pass of their own, which may go as fast as their loading could.
+ * rows. So the shortest round reads such keys in a pass of their own, which may go as fast as their loading could. So may all of a
+ * recovered cluster's first rounds.
  */
 final class RoundExport {
     /** It holds no key, since none is empty. */
@@ -60,6 +61,7 @@ final class RoundExport {
     private final OpenCollection collection;
     private final long schedule;
     private final RoundId id;
+    private final boolean hasHeadStart;
     private final LongSupplier serials;
     private final Setbacks setbacks;
     private final List<Piece> pieces = new ArrayList<>();
@@ -73,8 +75,10 @@ final class RoundExport {
             OpenCollection collection,
             long schedule,
             RoundId id,
+            boolean hasHeadStart,
             LongSupplier serials,
             Setbacks setbacks) {
+        this.hasHeadStart = hasHeadStart;
         this.term = term;
         this.times = times;
         this.collection = collection;
@@ -194,7 +198,7 @@ final class RoundExport {
                 .map(RunningRestore::span)
                 .sorted(Comparator.comparing(Span::start))
                 .toList();
-        List<Span> notLoaded = ChangeSurvey.outside(loaded);
+        List<Span> notLoaded = hasHeadStart ? List.of() : ChangeSurvey.outside(loaded);
         Map<Pass, List<Span>> passes = new LinkedHashMap<>();
         List<Span> read = new ArrayList<>();
         for (Portion portion : portions) {

@@ -279,10 +279,15 @@ record Schedule(
                 storedPolicy);
     }
 
-    /** Goes on from a borrowed full. A real one is due at once, and so is an incremental unless rounds do its work. */
+    /** Goes on from a borrowed full. The writes since are saved first, and then a real one is due. */
     Schedule borrowingAt(long bornAt, long now) {
         Series incrementals = incremental == null ? null : continuous ? incremental.after(now) : incremental.dueAt(now);
-        return withOrders(location, full.dueAt(now), incrementals, paused).withProgress(bornAt, true, bornAt, now);
+        return withOrders(
+                        location,
+                        full.dueAt(now + (incremental == null ? 0 : ContinuousBackup.HEAD_START.toNanos())),
+                        incrementals,
+                        paused)
+                .withProgress(bornAt, true, bornAt, now);
     }
 
     Schedule withPaused(boolean pause) {
