@@ -12,7 +12,8 @@ import java.util.Set;
 
 /**
  * What a collection's owner has lately written there, so that a second reading shows whether it is at work. Workers merge,
- * and operators pin and delete, also after its death. None of that counts.
+ * and operators pin and delete, also after its death. None of that counts, and nor does what is left
+ * of a former owner's jobs.
  *
  * @param written names of backups and files
  * @param lastRound the time of its newest round, or 0
@@ -33,7 +34,7 @@ public record OwnerSigns(String owner, Set<String> written, long lastRound, long
         Set<String> written = new HashSet<>();
         listed.forEach(backup -> written.add(backup.id()));
         List<String> unfinished = inventory.destination().listAfter(Layout.DATA, Layout.idAt(since)).reversed().stream()
-                .filter(id -> Layout.isId(id) && !written.contains(id) && !MergeId.isMerged(id))
+                .filter(id -> Layout.isId(id) && !written.contains(id) && Layout.isMadeBy(id, identity.cluster()))
                 .limit(UNFINISHED_MAX)
                 .toList();
         written.removeIf(MergeId::isMerged);

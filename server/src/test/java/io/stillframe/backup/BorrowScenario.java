@@ -18,6 +18,7 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.RejoinCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.api.ScheduleOptions;
@@ -42,7 +43,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clusters with clocks that differ die one after another, and each successor takes the collection over with a borrowed full. Its
+ * Clusters with clocks that differ die one after another, and may come back as standbys.
+ * Each successor takes the collection over with a borrowed full. Its
  * operator then prunes, deletes, pins and changes keys, through outages and power cuts. One more standby follows them all.
  */
 public final class BorrowScenario {
@@ -66,6 +68,7 @@ public final class BorrowScenario {
     private final boolean copies;
     private TestCluster owner;
     private String ownerId;
+    private @Nullable TestCluster former;
     private long outageEndsNanos;
     private boolean pinned;
     private boolean inherited;
@@ -94,7 +97,7 @@ public final class BorrowScenario {
         TestCluster bystander = newCluster("z", 1, true);
         JobInfo following = follow(bystander);
         boolean dropsWrites = false;
-        for (int failovers = 1 + simulator.random().nextInt(4); failovers > 0; failovers--) {
+        for (int failovers = 1 + simulator.random().nextInt(5); failovers > 0; failovers--) {
             dropsWrites |= failOver("s" + failovers + "-");
             for (int steps = simulator.pick(List.of(0, 2, 10)); steps > 0; steps--) {
                 write();
@@ -144,8 +147,10 @@ public final class BorrowScenario {
 
     /** Says whether the collection may have writes of the former owner that its successor lacks. */
     private boolean failOver(String name) {
-        TestCluster next = newCluster(name, simulator.pick(List.of(1, 3)), simulator.chance(0.7));
-        JobInfo job = simulator.chance(0.6) ? follow(next) : null;
+        TestCluster next = former != null && simulator.chance(0.6)
+                ? former
+                : newCluster(name, simulator.pick(List.of(1, 3, 3)), simulator.chance(0.7));
+        JobInfo job = next == former ? rejoin(former) : simulator.chance(0.6) ? follow(next) : null;
         long earlier = write();
         awaitSaved(earlier, PATIENCE);
         boolean goesBack = job == null && simulator.chance(0.3);
@@ -165,18 +170,30 @@ public final class BorrowScenario {
         }
         long forkedAt = next.completed(job).asOf();
         assertThat(forkedAt).isGreaterThanOrEqualTo(earlier);
-        owner.acknowledged
-                .stateAt(forkedAt)
-                .forEach(row -> next.acknowledged.add(new Version(row.key(), 1, row.value())));
+        List<Version> inheritance = owner.acknowledged.contentsAt(forkedAt);
+        assertThat(next.contents()).isEqualTo(inheritance);
+        // A lone node would wait for its operator after a power cut.
+        former = owner.nodes.size() > 1 ? owner : null;
         owner = next;
         ownerId = next.status().clusterId();
         writes.put(ownerId, next.acknowledged);
-        assertThat(next.contents()).isEqualTo(next.acknowledged.contentsAt(1));
-        takeOver();
+        takeOver(inheritance);
         return goesBack;
     }
 
-    private void takeOver() {
+    private JobInfo rejoin(TestCluster returning) {
+        returning.nodes.forEach(TestNode::start);
+        returning.until(
+                Admin.GetStatus::new, status -> status.underReplicatedRanges() + status.unavailableRanges() == 0);
+        RejoinCalls.Rejoining begun = new RejoinCommand(simulator, returning::call).begin(URI, keyFile());
+        assertThat(begun.dropped()).as("%s", begun).isNotNull();
+        simulator.count("former owners that came back");
+        return returning.until(
+                returning.call(new RejoinCalls.ConfirmSaved(begun.job().job())),
+                shown -> shown.lagSeconds() != null || shown.state().isFinal());
+    }
+
+    private void takeOver(List<Version> inheritance) {
         owner.set("export.rate", "1KiB");
         owner.load(simulator.pick(List.of(1, KEYS)), VALUE_BYTES);
         long startNanos = simulator.nowNanos();
@@ -186,6 +203,11 @@ public final class BorrowScenario {
                         ? new ScheduleCalls.ResumeSchedule(1, true)
                         : new ScheduleCalls.AddSchedule(1, URI, true, options()));
         assertThat(resumed.borrowed()).as("%s", resumed).isNotNull();
+        long bornAt = resumed.lastSuccess();
+        owner.acknowledged
+                .stateAt(bornAt)
+                .forEach(row -> owner.acknowledged.add(new Version(row.key(), bornAt - 1, null)));
+        inheritance.forEach(row -> owner.acknowledged.add(new Version(row.key(), bornAt, row.value())));
         awaitSaved(write(), PROMISE.minusNanos(simulator.nowNanos() - startNanos));
         Chain chain = open(files).chain(null);
         assertThat(contentsOf(open(files), chain)).isEqualTo(owner.acknowledged.contentsAt(chain.asOf()));
@@ -298,7 +320,8 @@ public final class BorrowScenario {
             assertThat(open(far).verify(null, Runnable::run).problems()).isEmpty();
         }
         assertThat(owner.status().warnings())
-                .noneMatch(warning -> warning.contains("differ") || warning.contains("gap"));
+                .noneMatch(
+                        warning -> warning.contains("differ") || warning.contains("gap") || warning.contains("borrow"));
         look(files);
         assertThat(open(files).verify(null, Runnable::run).problems()).isEmpty();
     }

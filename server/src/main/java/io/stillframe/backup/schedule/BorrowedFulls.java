@@ -4,8 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.jobs.BackupPlan;
 import io.stillframe.backup.jobs.Borrowing;
 import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.Job;
+import io.stillframe.backup.jobs.Phase;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
@@ -79,8 +82,21 @@ final class BorrowedFulls {
         }
         refusals.remove(schedule.id());
         loans.put(schedule.id(), BorrowedId.of(birth));
+        // A former source's last full would keep the next from starting.
+        coordinator.unfinishedOf(schedule.id()).stream()
+                .filter(job -> job.phase() == Phase.WORKING && precedesBirth(job))
+                .forEach(job -> coordinator.fail(job, "the cluster has since taken another's keys"));
         Schedule next = schedule.borrowingAt(birth.at(), term.time());
         return store.putReach(next, store.reachOf(next), store.put(next, changes));
+    }
+
+    /** Whether it saves a moment from before the cluster took another's keys, so that its failure misses nothing. */
+    boolean precedesBirth(Job job) {
+        return job.kind().isBackup()
+                && job.plan() instanceof BackupPlan plan
+                && Borrowing.birthOf(term)
+                        .filter(birth -> plan.asOf() < birth.at())
+                        .isPresent();
     }
 
     /** What the collection has shown of the schedule's newest full. */

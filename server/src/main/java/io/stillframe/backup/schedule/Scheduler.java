@@ -224,6 +224,9 @@ public final class Scheduler {
             onSuccess(schedule, job, changes);
             return;
         }
+        if (borrowed.precedesBirth(job)) {
+            return;
+        }
         String why = "job " + job.id() + " (" + job.kind() + ") "
                 + (job.error() == null ? "was cancelled" : "failed: " + job.error());
         store.put(schedule.withMissed(job.kind(), why, term.time()), changes);
