@@ -33,6 +33,11 @@ Beyond the retention, values still have their timestamps, so only deletes need a
 that are stamped up to its birth stand in. A key that one side deleted long ago and the other has overwritten then leaves no trace anywhere.
 Any node compares a part, and keeps nothing between pages, so the command spreads the work and survives a node's loss.
 
+## Its schedules
+
+They are paused, and no warning or alert counts them while it is a standby. At first `status` told the operator to resume them. A promotion adopts the source's schedules only where a collection has none, so the old
+`--keep` would have come back, and pruned what the successor had been told to keep. A schedule that the successor has altered is now replaced, and gets a new id.
+
 ## Refusing the wrong cluster
 
 Sent to the successor by mistake, the command would drop all business since the failover. The ledgers allow that direction too, since a promoted standby could revert to its own birth. It is refused instead:

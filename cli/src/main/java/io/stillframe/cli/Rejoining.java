@@ -59,7 +59,7 @@ record Rejoining(ClusterAction command, Path path) {
                 file.publish();
             } catch (IOException | StillframeException e) {
                 throw new Failure(
-                        "the writes could not be saved: %s\nNothing has been dropped, and the cluster is closed. Repeat the command or, to serve its keys again, run `stillframe job cancel %d` and `stillframe reopen`."
+                        "the writes could not be saved: %s\nNothing has been dropped, and the cluster is closed. Repeat the command. To start afresh, first run `stillframe job cancel %d`. After that, `stillframe reopen` would serve the keys again."
                                 .formatted(e.getMessage(), job.job()));
             }
             receipt = new Receipt(job.job(), file.versions(), dropped.successor(), dropped.forkedAt());

@@ -9,11 +9,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.Policy;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RejoinCalls;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -191,19 +196,42 @@ class RejoinTest extends FailoverFixture {
     }
 
     @Test
-    void itsSchedulesWaitForItsPromotion() {
-        long schedule = cluster.call(new ScheduleCalls.CreateSchedule(1, URI, null, "0 0 29 2 *", null, 0))
-                .schedule();
-        takeOver(next);
-        JobInfo job = cluster.until(confirm(cluster, beginRejoin(cluster)), shown -> shown.lagSeconds() != null);
+    void itsScheduleWaitsQuietlyAndThenGoesOnAsTheSuccessorHadAlteredIt() {
+        cluster.call(continuous(false, Duration.ofHours(1)));
+        pass(10);
+        Duration longer = Duration.ofDays(30);
+        next.call(continuous(true, longer));
+        put(next, key(100));
+        Set<String> read = new HashSet<>();
+        destination.beforeEachCall((_, name) -> read.add(name));
+        JobInfo job = confirm(cluster, beginRejoin(cluster));
+        pass(120);
 
-        assertThat(cluster.call(new ScheduleCalls.ListSchedules()).schedules())
-                .singleElement()
-                .matches(ScheduleCalls.ScheduleInfo::paused);
+        assertThat(read).noneMatch(name -> name.startsWith("data/" + full.id()) && name.endsWith(".data"));
+        assertThat(cluster.status().warnings()).isEmpty();
+        assertThat(cluster.status().backupLagSeconds()).isNull();
         promote(cluster, job);
-        assertThat(cluster.call(new ScheduleCalls.ResumeSchedule(schedule, true, true))
-                        .paused())
-                .isFalse();
+        assertThat(cluster.contents()).isEqualTo(next.contents());
+        List<ScheduleCalls.ScheduleInfo> schedules =
+                cluster.call(new ScheduleCalls.ListSchedules()).schedules();
+        assertThat(schedules).hasSize(1);
+        ScheduleCalls.ScheduleInfo schedule = schedules.getFirst();
+        assertThat(schedule.paused()).isTrue();
+        assertThat(schedule.keepSeconds()).isEqualTo(longer.toSeconds());
+
+        cluster.call(new ScheduleCalls.ResumeSchedule(schedule.schedule(), true, true));
+        Version saved = put(cluster, key(101));
+        pass(10);
+        assertThat(archive.scan(archive.chain(null), Span.ALL))
+                .toIterable()
+                .hasSize(42)
+                .contains(saved);
+    }
+
+    private static ScheduleCalls.AddSchedule continuous(boolean takeOver, Duration keep) {
+        ScheduleOptions options = new ScheduleOptions(
+                null, "0 0 29 2 *", "0 * * * *", true, false, keep.toNanos(), Pace.USUAL, false, Policy.NONE);
+        return new ScheduleCalls.AddSchedule(1, URI, takeOver, options, takeOver);
     }
 
     private void deleteTheFormerBackups() {

@@ -62,6 +62,10 @@ final class Inheritance {
     /** Safe to repeat. */
     CompletableFuture<?> take(Job restore) {
         Configuration source = expected(restore);
+        if (restore.order().hasRejoined()) {
+            // An outdated --keep would prune what the successor was told to keep.
+            source.schedules().forEach(schedules::dropIfAltered);
+        }
         source.schedules()
                 .forEach(saved -> schedules.adopt(saved, restore.order().collection()));
         return takeSettings(source.settings(), true);

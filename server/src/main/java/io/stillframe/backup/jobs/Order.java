@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptsIncomplete whether a restore may read backups that may lack keys
  * @param renaming for a restore under another prefix. The span is then that of the new one
  * @param file for an import
- * @param fork for a former source that has been told where its successor began
+ * @param fork for a former source that has been told, or has found, where its successor began
  */
 public record Order(
         long requestId,
@@ -100,7 +100,7 @@ public record Order(
     }
 
     /** What a former source's order becomes once it has its successor's keys. */
-    Order following() {
+    Order following(Fork from) {
         return new Order(
                 requestId,
                 kind,
@@ -113,7 +113,7 @@ public record Order(
                 acceptsIncomplete,
                 renaming,
                 file,
-                fork);
+                from);
     }
 
     static Order importing(long requestId, Span span, ImportedFile file) {
@@ -179,6 +179,11 @@ public record Order(
                 renaming,
                 file,
                 fork);
+    }
+
+    /** Whether it is the standby that a former source has become. */
+    public boolean hasRejoined() {
+        return mode == RestoreMode.FOLLOW && fork != null;
     }
 
     public boolean restoresAllKeys() {

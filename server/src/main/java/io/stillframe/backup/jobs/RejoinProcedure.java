@@ -63,7 +63,7 @@ record RejoinProcedure(
             ledger.noteSucceeded();
         }
         RestorePlan plan = job.restore();
-        return job.with(job.order().following())
+        return job.with(job.order().following(requireNonNull(plan.rejoin()).fork()))
                 .with(plan.withBaselineAt(plan.baselineAt()).rejoining(null))
                 .in(Phase.FOLLOWING);
     }

@@ -39,4 +39,7 @@ public interface SavedSchedules {
      * restored, it takes the key from where this cluster has it.
      */
     void adopt(JsonNode saved, Location restored);
+
+    /** Drops the paused schedule of the same collection if that cluster has altered it, so that the altered one can be adopted. */
+    void dropIfAltered(JsonNode saved);
 }

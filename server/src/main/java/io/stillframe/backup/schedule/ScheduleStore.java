@@ -127,6 +127,18 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
+    public void dropIfAltered(JsonNode saved) {
+        Schedule theirs = Json.MAPPER.convertValue(saved, Schedule.class);
+        writingTo(theirs.location())
+                .filter(own -> own.paused()
+                        && !own.withLocation(own.location()
+                                        .withKeyFile(theirs.location().keyFile()))
+                                .options()
+                                .equals(theirs.options()))
+                .ifPresent(own -> delete(own.id()));
+    }
+
+    @Override
     public List<String> copies() {
         return all().stream()
                 .flatMap(schedule -> Stream.ofNullable(schedule.policy().copy().uri()))

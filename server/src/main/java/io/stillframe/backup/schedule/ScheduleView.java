@@ -51,7 +51,9 @@ final class ScheduleView {
 
     ScheduleCalls.ScheduleList list() {
         return new ScheduleCalls.ScheduleList(
-                store.all().stream().map(this::describe).toList(), lapses.whyBackupsStopped(), standby());
+                store.all().stream().map(this::describe).toList(),
+                hasRejoined() ? null : lapses.whyBackupsStopped(),
+                standby());
     }
 
     ScheduleInfo describe(Schedule schedule) {
@@ -69,22 +71,21 @@ final class ScheduleView {
                 schedule.missed(),
                 schedule.paused(),
                 schedule.continuous(),
-                continuous.lagSeconds(schedule),
+                hasRejoined() ? null : continuous.lagSeconds(schedule),
                 merging.describe(schedule),
                 drills.describe(schedule),
-                lapses.overdueSeconds(schedule),
+                hasRejoined() ? 0 : lapses.overdueSeconds(schedule),
                 surveys.keyId(schedule),
                 schedule.options(),
                 copies.describe(schedule),
                 borrowed.describe(schedule),
-                warnings(schedule));
+                hasRejoined() ? List.of() : warnings(schedule));
     }
 
     /** The greatest of any schedule that merges. */
     @Nullable
     Double unprovedSeconds() {
-        return store.all().stream()
-                .flatMap(schedule -> Stream.ofNullable(merging.describe(schedule)))
+        return inUse().flatMap(schedule -> Stream.ofNullable(merging.describe(schedule)))
                 .map(ScheduleCalls.Merging::unprovedSeconds)
                 .filter(Objects::nonNull)
                 .max(Double::compare)
@@ -94,14 +95,16 @@ final class ScheduleView {
     /** The greatest lag of any continuous schedule. */
     @Nullable
     Double lagSeconds() {
-        return store.all().stream()
-                .map(continuous::lagSeconds)
+        return inUse().map(continuous::lagSeconds)
                 .filter(Objects::nonNull)
                 .max(Double::compare)
                 .orElse(null);
     }
 
     List<String> warnings() {
+        if (hasRejoined()) {
+            return List.of();
+        }
         List<String> warnings = new ArrayList<>();
         lapses.warning().ifPresent(warnings::add);
         boolean stopped = lapses.whyBackupsStopped() != null;
@@ -128,6 +131,15 @@ final class ScheduleView {
         pruning.troubles(schedule).forEach(trouble -> warnings.add(schedule + " " + trouble));
         surveys.damage(schedule).ifPresent(damage -> warnings.add(schedule + " found that " + damage));
         return warnings.stream().distinct().toList();
+    }
+
+    private Stream<Schedule> inUse() {
+        return hasRejoined() ? Stream.of() : store.all().stream();
+    }
+
+    /** A former source keeps its schedules for its next promotion. Until then no backup is due from it. */
+    private boolean hasRejoined() {
+        return coordinator.unfinished().stream().anyMatch(job -> job.order().hasRejoined());
     }
 
     private @Nullable JobState standby() {

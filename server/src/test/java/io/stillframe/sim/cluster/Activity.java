@@ -20,4 +20,7 @@ interface Activity {
 
     /** Called on the healed cluster, once the schedule has been dropped, and before the history is judged. */
     default void finish() {}
+
+    /** Called once the history has been judged, so it may do anything to the keys. */
+    default void afterwards() {}
 }

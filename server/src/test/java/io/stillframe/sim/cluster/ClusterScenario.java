@@ -130,6 +130,7 @@ public final class ClusterScenario {
         misreader.requireNoOtherMismatchFound();
         world.history().check(Keyspace.CLIENT_SPANS);
         Bank.requireBalanced(world);
+        activities.forEach(Activity::afterwards);
     }
 
     private void form() {

@@ -8,6 +8,7 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RejoinCalls;
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
 import io.stillframe.mvcc.Selection;
@@ -58,9 +59,16 @@ final class Failback {
         if (simulator.chance(0.7)) {
             declare();
         }
-        backUp(successor, false);
+        boolean scheduled = resumeSchedule();
+        if (!scheduled) {
+            backUp(successor, false);
+        }
         JobInfo job = rejoin(before);
         for (int more = simulator.random().nextInt(3); more > 0; more--) {
+            write(successor);
+            backUp(successor, true);
+        }
+        if (scheduled) {
             write(successor);
             backUp(successor, true);
         }
@@ -127,6 +135,26 @@ final class Failback {
             job = site.terminal().call(new JobCalls.ShowJob(job.job()));
         }
         return job;
+    }
+
+    /** Whether the successor has inherited one, which now rests on a borrowed full. */
+    private boolean resumeSchedule() {
+        for (ScheduleCalls.ScheduleInfo schedule :
+                successor.terminal().call(new ScheduleCalls.ListSchedules()).schedules()) {
+            try {
+                if (successor
+                                .terminal()
+                                .call(new ScheduleCalls.ResumeSchedule(schedule.schedule(), true, true))
+                                .borrowed()
+                        != null) {
+                    simulator.count("rejoins after a borrowed full");
+                    return true;
+                }
+            } catch (StillframeException refusal) {
+                simulator.log(() -> "RESUME refused: " + refusal.getMessage());
+            }
+        }
+        return false;
     }
 
     /** The minute counts from the end of the faults. */

@@ -2,6 +2,8 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.Simulator;
@@ -27,6 +29,11 @@ public final class RejoinScenario {
         World world = World.choose(simulator, Set.of(Extra.STANDBY));
         Failback.Site former = form(world);
         Failback.Site successor = form(world.standby());
+        if (simulator.chance(0.6)) {
+            former.terminal()
+                    .call(new ScheduleCalls.CreateSchedule(
+                            1, Schedules.URI, null, "*/30 * * * * *", null, 0, false, true, Pace.USUAL, false));
+        }
         Failback.write(former);
         Failback.backUp(former, false);
         JobInfo standby = successor

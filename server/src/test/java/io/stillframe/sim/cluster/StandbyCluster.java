@@ -14,9 +14,11 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A second cluster, with faults of its own, that follows the schedule's collection. It is promoted amid the faults or after them. */
+/** A second cluster, with faults of its own, that follows the schedule's collection. It is promoted amid the faults or after them, and in the end the source may {@linkplain Failback rejoin} it. */
 final class StandbyCluster implements Activity {
     private final World source;
+    private final Failback.Site former;
+    private final Failback.Site site;
     private final Simulator simulator;
     private final Terminal terminal;
     private final ReplicaCheck replicas;
@@ -34,6 +36,8 @@ final class StandbyCluster implements Activity {
                 .map(name -> new Host(world, name))
                 .toList();
         terminal = new Terminal(world);
+        former = new Failback.Site(source, stage.terminal());
+        site = new Failback.Site(world, terminal);
         replicas = new ReplicaCheck(world, terminal, hosts);
         terminal.call(new Admin.Init());
         world.shape().settings().forEach((name, value) -> terminal.call(new Admin.SetSetting(name, value)));
@@ -68,6 +72,13 @@ final class StandbyCluster implements Activity {
         }
         replicas.awaitAgreement();
         replicas.requireNoMismatchFound();
+    }
+
+    @Override
+    public void afterwards() {
+        if (simulator.chance(0.6)) {
+            new Failback(former, site, job.asOf(), () -> true).play();
+        }
     }
 
     private void follow() {
