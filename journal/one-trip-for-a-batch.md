@@ -33,6 +33,23 @@ The disk is a virtio device with a write cache and no FUA, under ext4 without a 
 
 Without asynchronous I/O the two writes go in turn. Without direct I/O they go through the cache, still in whole pages, so nothing is read.
 
+### In the product
+
+Real logs of 128 MiB, recycling, each in a cgroup of 170 MB, took turns of 50 ms with a bare write and sync. They ran in the real-time class, since the cores were busy. Batches had 10 KB,
+and the logs' times include four changes of thread. Microseconds, from one run:
+
+| | Median | p90 | p99 |
+|---|--:|--:|--:|
+| 0.7.1 | 894 | 1,643 | 3,792 |
+| Direct, with notes | 827 | 1,567 | 4,451 |
+| With the copy | 585 | 1,130 | 3,040 |
+| The bare write | 236 | 448 | 1,418 |
+
+In a quieter moment the bare write took 152 and the log's own disk calls 223. Handing the batch to the writer and back took 30 each way, encoding 3, and parity 18. Summing by words made that 4.
+
+**The inode write is still there.** Each write changes the file's time, and ext4 without a journal writes that in `fdatasync`. Flushing the device through a clean third file saved 100 to 150 of about 550 µs. It lost:
+the log's own durability would rest on no contract. With a journal, `fdatasync` does not write a time at all. That is from reading, and was not measured.
+
 ## Torn or damaged
 
 The copy is a ring of 2 MiB in the file `synced-to`. Each sector of 512 bytes holds a piece of the log, its place, the ends of the batch that wrote it, and a checksum.
@@ -54,10 +71,40 @@ A batch writes at least ten sectors, so that one bad block of 4 KiB cannot hide 
 | A parity block with each copy | It would only help a cut that garbles the copy's sector and also tears the log. Reasoned |
 
 A batch of over 128 KiB is not copied. It is synced, and then its ten sectors say so. That keeps a bulk load from writing everything twice.
+By time alone the limit would be higher: the copy took 743 µs against 1,063 at 128 KiB, 802 against 940 at 256, and 1,178 against 1,037 at 512.
 
 Bytes that differ before the last batch cannot come from a power cut. They are mended, and the node is rebuilt in its turn. The last batch is mended without a word to the operator, since a tear looks the same.
 
 Release 0.7.1 would take the ring for damage, so the notes stay until the upgrade is final. The ring then replaces them by one rename.
+
+## The tail
+
+The guess was that flushes, compactions and deletions queue in front of the log. **Mostly it is the writer that waits for a core.** A batch sleeps three or four times, and beside a busy thread any waking can cost a tick.
+Here each core had one thread that only spun. Batches of 12 KiB, with the waking before them, in microseconds:
+
+| The writer | Median | p99 |
+|---|--:|--:|
+| As it is | 225 | 4,447 |
+| With a slice of 0.1 ms | 222 | 3,870 |
+| Ten levels of niceness above the busy threads | 212 | 613 |
+| In the real-time class | 159 | 903 |
+
+Then the writer ran in the real-time class, beside another thread that wrote to the same disk:
+
+| The other thread | p99 at 60 MB/s | Flat out: p90 | p99 | Its MB/s |
+|---|--:|--:|--:|--:|
+| None | 1,943 | 613 | 1,576 | |
+| Cached, a sync each 2 MiB, as the store does | 1,622 | 2,046 | 4,741 | 570 |
+| Cached, a sync each 512 KiB | 1,016 | 1,100 | 2,680 | 340 |
+| Cached, `sync_file_range` each 256 KiB | 1,323 | 1,260 | 2,851 | 390 |
+| Direct, a sync each MiB | 1,154 | 1,925 | 3,756 | 660 |
+| Direct, a sync each 256 KiB | 841 | 1,029 | 2,878 | 350 |
+| Deleting a file of 16 MiB, with `discard` | 1,528 | 1,167 | 4,397 | |
+
+- At a store's usual rate no way stands out from the disk's noise. Smaller slices would cost it a third of its top speed, so it keeps 2 MiB. A slow cloud disk may judge otherwise.
+- A new segment is zeroed flat out, and is in no hurry. Its steps went from 1 MiB to 256 KiB.
+- Recycling costs four syncs for each 32 MiB, on another thread. It was left alone.
+- The writer could start the next batch without asking the loop. That would save at most the 60 µs above, and cleaning and checkpoints would need a lock. It was not built.
 
 ## Evidence
 

@@ -20,7 +20,7 @@ final class EndCopy {
     /** More than what {@link ParitySums} may not cover yet. */
     static final int RING_BYTES_MAX = 2 << 20;
 
-    /** Writing more than 128 KiB twice takes longer than a second wait, and a loaded disk's bandwidth. */
+    /** Beyond 128 KiB, a second wait costs a loaded disk less than twice the bytes. */
     private static final int COPIES_IN_RING_MIN = 16;
 
     private final ByteBuffer ring;

@@ -25,13 +25,16 @@ final class ParitySums {
 
     /** Adds the bytes, which lie at this offset of a file, to the sum. */
     static void fold(ByteBuffer bytes, long offset, byte[] sum) {
-        byte[] part = new byte[Math.min(bytes.limit(), SECTOR_BYTES)];
+        ByteBuffer words = ByteBuffer.wrap(sum);
         for (int done = 0; done < bytes.limit(); ) {
             int at = (int) ((offset + done) % SECTOR_BYTES);
             int length = Math.min(bytes.limit() - done, SECTOR_BYTES - at);
-            bytes.get(done, part, 0, length);
-            for (int i = 0; i < length; i++) {
-                sum[at + i] ^= part[i];
+            int i = 0;
+            for (; i + Long.BYTES <= length; i += Long.BYTES) {
+                words.putLong(at + i, words.getLong(at + i) ^ bytes.getLong(done + i));
+            }
+            for (; i < length; i++) {
+                sum[at + i] ^= bytes.get(done + i);
             }
             done += length;
         }

@@ -22,7 +22,7 @@ final class SegmentFiles {
     private static final String SPARE = "spare";
 
     /** Zeros are synced a little at a time, or they would queue up in front of a batch. */
-    private static final ByteBuffer ZEROS = ByteBuffer.allocate(1 << 20);
+    private static final ByteBuffer ZEROS = ByteBuffer.allocate(256 << 10);
 
     private final LogDirectory directory;
     private final LogDirectory.Writer writer;

@@ -110,7 +110,7 @@ public enum Scenario {
         try {
             SeededSalts.during(seed, () -> play(simulator));
             return simulator;
-        } catch (AssertionError | RuntimeException e) {
+        } catch (AssertionError | RuntimeException | StackOverflowError e) {
             String replay =
                     "bench/simulate --scenario %s --verbose %d 1".formatted(name().toLowerCase(Locale.ROOT), seed);
             throw new AssertionError(
