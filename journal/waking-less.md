@@ -67,7 +67,7 @@ between runs. A third run is left out, since the host took the cores away for 29
   there is reasoned: these machines had cores to spare.
 - The peak runs were bound by the generator, and cannot tell a loss of a fifth from none. Rests saved no CPU there, so we added the upper
   limit on frames afterwards. Its effect was not measured.
-- Where a write's 3 ms go, by the [stage metrics](../docs/monitoring.md#stages): arrival 0.4, queue 0.2, pacing 0.3, fsync 0.9,
+- Where a write's 3 ms go, by the [stage metrics](../docs/monitoring.md#why-is-write-p99-high): arrival 0.4, queue 0.2, pacing 0.3, fsync 0.9,
   majority 0.6, apply 0.4, commit wait 0.01 and reply 0.3.
 
 ## What is left

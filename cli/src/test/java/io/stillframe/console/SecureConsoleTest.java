@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Protocol;
 
 /** What each role may see and do once certificates are on. */
@@ -109,13 +110,7 @@ class SecureConsoleTest {
 
     @Test
     void errorsThatRedisClientsGetAreCounted() throws IOException {
-        try (Jedis redis = new Jedis(
-                HostAndPort.from(cluster.resp(0)),
-                DefaultJedisClientConfig.builder()
-                        .ssl(true)
-                        .sslSocketFactory(tlsOf("read").getSocketFactory())
-                        .timeoutMillis(60_000)
-                        .build())) {
+        try (Jedis redis = redis("read")) {
             assertThat(redis.get("key")).isEqualTo("value");
             assertThatThrownBy(() -> redis.set("key", "changed")).hasMessageStartingWith("NOPERM");
             assertThatThrownBy(() -> redis.sendCommand(Protocol.Command.HELLO, "9"))
@@ -124,6 +119,30 @@ class SecureConsoleTest {
 
         assertThat(sumOf("stillframe_redis_errors_total{code=\"NOPERM\"}")).isEqualTo(1);
         assertThat(sumOf("stillframe_redis_errors_total{code=\"ERR\"}")).isEqualTo(1);
+    }
+
+    @Test
+    void waitsInTheRedisGatewayAreCounted() throws IOException {
+        try (Jedis redis = redis("write")) {
+            Pipeline pipeline = redis.pipelined();
+            IntStream.range(0, 500).forEach(i -> pipeline.set("waiting/" + i, "1"));
+            pipeline.sync();
+        }
+
+        assertThat(sumOf("stillframe_write_stage_seconds_sum{stage=\"gateway\"}"))
+                .isPositive();
+        assertThat(sumOf("stillframe_redis_command_duration_seconds_sum{kind=\"write\"}"))
+                .isPositive();
+    }
+
+    private static Jedis redis(String role) throws IOException {
+        return new Jedis(
+                HostAndPort.from(cluster.resp(0)),
+                DefaultJedisClientConfig.builder()
+                        .ssl(true)
+                        .sslSocketFactory(tlsOf(role).getSocketFactory())
+                        .timeoutMillis(60_000)
+                        .build());
     }
 
     private static double sumOf(String series) {
