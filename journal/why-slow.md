@@ -100,6 +100,9 @@ with fulls at 10 MiB/s. These are from one run at 10,000 requests a second, befo
 | 30 ms on each read | 1,242 | `cold_read` 55% | 0.00 |
 | Heaps of 160 MiB, and scans | 1,647 | `collector` 70% | 0.04 |
 
+The unthrottled backup failed that run, with a share of 0.22 where the script wants 0.4. By its threads' measured use, the changed rule should give about 0.55. That is
+arithmetic: the script has not been run since the change.
+
 ## What it cannot see
 
 - A read's wait in a socket before a starved loop reads it. Writes show that, since clients date them.
