@@ -35,7 +35,7 @@ Any node compares a part, and keeps nothing between pages, so the command spread
 
 ## Its schedules
 
-They are paused, and no warning or alert counts them while it is a standby. At first `status` told the operator to resume them. A promotion adopts the source's schedules only where a collection has none, so the old
+They are paused and start afresh, so they hold no history and keep no copy beside the successor's. No warning or alert counts them while it is a standby. At first `status` told the operator to resume them. A promotion adopts the source's schedules only where a collection has none, so the old
 `--keep` would have come back, and pruned what the successor had been told to keep. A schedule that the successor has altered is now replaced, and gets a new id.
 
 ## Refusing the wrong cluster

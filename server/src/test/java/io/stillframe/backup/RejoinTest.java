@@ -202,6 +202,7 @@ class RejoinTest extends FailoverFixture {
         Duration longer = Duration.ofDays(30);
         next.call(continuous(true, longer));
         put(next, key(100));
+        cluster.set("history.retention", "30s");
         Set<String> read = new HashSet<>();
         destination.beforeEachCall((_, name) -> read.add(name));
         JobInfo job = confirm(cluster, beginRejoin(cluster));
@@ -209,6 +210,7 @@ class RejoinTest extends FailoverFixture {
 
         assertThat(read).noneMatch(name -> name.startsWith("data/" + full.id()) && name.endsWith(".data"));
         assertThat(cluster.status().warnings()).isEmpty();
+        assertThat(cluster.status().gcThreshold()).isGreaterThan(job.startedAt());
         assertThat(cluster.status().backupLagSeconds()).isNull();
         promote(cluster, job);
         assertThat(cluster.contents()).isEqualTo(next.contents());

@@ -59,7 +59,7 @@ record RejoinProcedure(
     /** Moving the baseline gives up the way back to the former keys. */
     private Job asStandby(Job job, PhaseRun run) {
         if (!run.isStopped()) {
-            schedules.pauseAll();
+            schedules.standDown();
             ledger.noteSucceeded();
         }
         RestorePlan plan = job.restore();

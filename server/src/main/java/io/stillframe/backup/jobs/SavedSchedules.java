@@ -28,8 +28,8 @@ public interface SavedSchedules {
     /** The URIs of the schedules' second collections. */
     List<String> copies();
 
-    /** Another cluster makes the backups from now on. */
-    void pauseAll();
+    /** Another cluster makes the backups from now on, so each is as if it had been adopted: it holds no history, and copies nothing. */
+    void standDown();
 
     /** Has the schedule compare its key and progress with its collection. */
     void doubt(long schedule);

@@ -81,7 +81,7 @@ final class Copies {
     void advance() {
         for (long id : List.copyOf(watches.keySet())) {
             Schedule schedule = store.find(id);
-            if (schedule == null || watchOf(schedule) == null) {
+            if (schedule == null || watchOf(schedule) == null || isUnstarted(schedule)) {
                 requireNonNull(watches.remove(id)).stop();
             }
         }
@@ -126,11 +126,15 @@ final class Copies {
         return warnings;
     }
 
+    /** One that came with a restore, or whose cluster has become a standby, leaves the copy alone until it is resumed. */
+    private static boolean isUnstarted(Schedule schedule) {
+        return schedule.paused() && schedule.lastSuccess() == 0;
+    }
+
     private void advance(Schedule schedule) {
         CopyOptions asked = schedule.policy().copy();
         String uri = asked.uri();
-        // One that came with a restore leaves the copy alone until it is resumed.
-        if (uri == null || store.isUnconfirmed(schedule.id()) || (schedule.paused() && schedule.lastSuccess() == 0)) {
+        if (uri == null || store.isUnconfirmed(schedule.id()) || isUnstarted(schedule)) {
             return;
         }
         Watch watch = watches.computeIfAbsent(schedule.id(), _ -> new Watch(uri, term.time()));

@@ -146,8 +146,8 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
-    public void pauseAll() {
-        all().stream().filter(schedule -> !schedule.paused()).forEach(schedule -> save(schedule.withPaused(true)));
+    public void standDown() {
+        all().forEach(schedule -> save(schedule.unstarted(schedule.id())));
     }
 
     /** How far a continuous schedule has come, by its rounds or by its jobs. */
