@@ -90,7 +90,7 @@ def run_local(options):
         cluster.configure(options.replicas, options.memory)
         cluster.start()
         backups = str(options.dir / "backups")
-        host = isolation.RECORDER_IP if options.isolate else "127.0.0.1"
+        host = isolation.RECORDER.ip if options.isolate else "127.0.0.1"
         faults = nemesis.Nemesis(cluster, kinds, events, options.stillframe, Drills(cluster.cli, backups, events),
                                  Destinations(cluster.cli, options.dir, host, events), options.faults_per_upgrade)
         recording = recorder.Recorder(cluster.cli, backups, events, options)

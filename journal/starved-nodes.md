@@ -1,5 +1,7 @@
 # A node that is short of CPU
 
+The pulse is still the evidence. The rule below has since been replaced by [the judge](who-may-lead.md).
+
 **The problem.** A node that ran for 20 ms in every 200 still sent its heartbeats, so it kept its leases. Balancing took an eighth every five seconds, and never over half.
 The cluster's write p99 stayed at 179 ms or more, though the other nodes could have carried all of the load. A dead node would have cost one second.
 

@@ -24,7 +24,7 @@ class FaultyNode(Node):
     """With a `host` it has a network and a volume of its own."""
 
     def __init__(self, program, folder, ip, port, host):
-        super().__init__(program, folder, f"{ip}:{port}", launcher=host.launcher.split() if host else [],
+        super().__init__(program, folder, f"{ip}:{port}", launcher=host.launcher if host else [],
                          environment={"STILLFRAME_HEAP": os.environ.get("STILLFRAME_HEAP", "1g")})
         self.volume = Volume(folder) if host else None
         self.port = port

@@ -10,22 +10,24 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
-from faults.local import disks
+from faults.local import disks, isolation
 from faults.local.cluster import HEAL_SECONDS, FaultyNode
 from faults.local.tripwire import tripwire
 from faults.recorder import keyspace
 from faults.recorder.reshaper import Reshaper
 from faults.recorder.settings import Settings
-from harness import resp
-from harness.waits import Failed, persist
+from harness import network, resp
+from harness.waits import Failed, persist, wait_until
 
 # Its peers must have missed it for three seconds.
 DEAD_BEFORE_REBOOT_SECONDS = 8
 # Longer than the receipts of writes last.
 LONG_OUTAGE_SECONDS = 40
 REPLAY_SECONDS = 12
+BAD_NODE_SECONDS = 15
+PROBATION_SECONDS = 330
 
 
 class Injector:
@@ -416,6 +418,52 @@ class Injector:
                 node.host.drop_packets_from(other.host)
         self._heal_later()
 
+    def lossy_node(self, victims: list[FaultyNode]) -> None:
+        self._bad_node(*victims, lambda router, own, others: router.set_loss(own, others, 0.05))
+
+    def late_node(self, victims: list[FaultyNode]) -> None:
+        self._bad_node(*victims, lambda router, own, others: router.set_delay(own, others, 100))
+
+    def flapping_node(self, victims: list[FaultyNode]) -> None:
+        def flap(router: network.Router, own: list[network.Host], others: list[network.Host]) -> None:
+            router.set_loss(own, others, 1)
+            time.sleep(0.5)
+            router.set_loss(own, others, 0)
+            time.sleep(2)
+
+        self._bad_node(*victims, flap)
+
+    def unreachable_node(self, victims: list[FaultyNode]) -> None:
+        self._bad_node(*victims, lambda router, own, _: router.set_loss(own, [isolation.RECORDER], 1))
+
+    def _bad_node(self, node: FaultyNode, harm: Callable[..., None]) -> None:
+        """The harm is done again and again. `status` must name the node, which must lead nothing."""
+        others = [other for other in self._cluster.nodes if other is not node]
+        elsewhere = dataclasses.replace(self._cluster.cli, addresses=[other.address for other in others])
+        node_id, over = self._cluster.id_of(node), threading.Event()
+        # A node keeps its leases while too many others are still on probation for earlier faults.
+        wait_until("no node gives its leases away", lambda: not _givers(self._cluster.status()), PROBATION_SECONDS)
+        hosts = [isolation.RECORDER, *(other.host for other in others)]
+
+        def keep_harming() -> None:
+            while not over.wait(0.01):
+                harm(router, [node.host], hosts)
+
+        with isolation.routed(node.host, hosts) as router, concurrent.futures.ThreadPoolExecutor() as pool:
+            harming = pool.submit(keep_harming)
+            try:
+                time.sleep(BAD_NODE_SECONDS)
+                status = persist(lambda: elsewhere("status"), HEAL_SECONDS)
+            finally:
+                over.set()
+            harming.result()
+        [leases] = [item["leases"] for item in status["nodes"] if item["id"] == node_id]
+        if not self._is_mixed() and (leases or node_id not in _givers(status)):
+            raise Failed(f"node {node_id} is bad, and should lead nothing: {status}")
+
+    def _is_mixed(self) -> bool:
+        return any(node.program != self._new_program for node in self._cluster.nodes)
+
     def _links(self, victims):
         return [(victim, other) for victim in victims for other in self._cluster.nodes if other not in victims]
 
@@ -430,6 +478,10 @@ def _require_own_replay(nodes: list[FaultyNode], left_id: int) -> None:
     warning = f"Range {left_id} lacks the range that it merged with"
     if lacking := [node.folder.name for node in nodes if warning in node.log.read_text(errors="replace")]:
         raise Failed(f"no disk was harmed, but {lacking} logged: {warning}")
+
+
+def _givers(status: dict) -> list[int]:
+    return [int(warning.split()[1]) for warning in status["warnings"] if "gives its leases away" in warning]
 
 
 def _cut_power(nodes):

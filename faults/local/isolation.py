@@ -1,40 +1,34 @@
 """A private network and private mounts, for partitions and volumes. They vanish when the test ends."""
 
-import os
-import subprocess
-import sys
+import contextlib
+from collections.abc import Iterator
 
-_INSIDE = "STILLFRAME_FAULTS_ISOLATED"
-_SUBNET = "192.0.2"
-COMMAND_SECONDS = 600
-RECORDER_IP = f"{_SUBNET}.254"
+from harness import network
+from harness.network import run
+
+RECORDER = network.Host(network.HERE)
 
 
 def enter():
     """Starts this program again in namespaces of its own, unless it is already in them. It needs root."""
-    if _INSIDE not in os.environ:
-        unshare = ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
-        os.execvpe("unshare", [*unshare, *sys.orig_argv], {**os.environ, _INSIDE: "1"})
-    _run("mount -t tmpfs tmpfs /run")  # Where `ip netns` keeps its names.
-    _run("ip link set lo up")
-    _run("ip link add switch type bridge")
-    _run(f"ip address add {RECORDER_IP}/24 dev switch")
-    _run("ip link set switch up")
+    network.isolate()
+    run("ip link add switch type bridge")
+    run(f"ip address add {RECORDER.ip}/24 dev switch")
+    run("ip link set switch up")
 
 
-class Host:
-    """One node's network namespace. The recorder can always reach it."""
+class Host(network.Host):
+    """One node's network namespace, on a switch with the recorder."""
 
     def __init__(self, number):
-        name = f"host{number}"
-        self.ip = f"{_SUBNET}.{number}"
-        self.launcher = f"nsenter --net=/run/netns/{name}"  # `ip netns exec` would hold a copy of every mount.
-        _run(f"ip netns add {name}")
-        _run(f"ip link add {name} type veth peer name eth0 netns {name}")
-        _run(f"ip link set {name} master switch up")
-        _run(f"ip -n {name} address add {self.ip}/24 dev eth0")
-        _run(f"ip -n {name} link set eth0 up")
-        _run(f"ip -n {name} link set lo up")
+        super().__init__(number)
+        name = self.namespace
+        run(f"ip netns add {name}")
+        run(f"ip link add {name} type veth peer name eth0 netns {name}")
+        run(f"ip link set {name} master switch up")
+        run(f"ip -n {name} address add {self.ip}/24 dev eth0")
+        run(f"ip -n {name} link set eth0 up")
+        run(f"ip -n {name} link set lo up")
         self._nft("add table ip faults")
         self._nft("add chain ip faults input { type filter hook input priority 0 ; }")
 
@@ -52,8 +46,17 @@ class Host:
         self._nft("flush chain ip faults input")
 
     def _nft(self, command):
-        _run(f"{self.launcher} nft {command}")
+        run(*self.launcher, "nft", command)
 
 
-def _run(command):
-    subprocess.run(command.split(), check=True, timeout=COMMAND_SECONDS)
+@contextlib.contextmanager
+def routed(host: Host, others: list[network.Host]) -> Iterator[network.Router]:
+    """Within a `with` block, the packets between one host and the others pass a router, and not the switch."""
+    with network.Router([host, *others], mtu=1500) as router:
+        for each in (host, *others):
+            run(*each.launcher, "sysctl -q net.ipv4.conf.all.rp_filter=0",
+                f"net.ipv4.conf.{each.router_device}.rp_filter=0")
+        for other in others:
+            for source, target in ((host, other), (other, host)):
+                run(*source.launcher, f"ip route add {target.ip} dev {source.router_device} src {source.ip}")
+        yield router

@@ -17,7 +17,8 @@ FAULTS = ["kill", "kill-coordinator", "kill-all", "freeze", "restart", "storm", 
           "staggered-start", "reboot-then-kill", "overlap", *DRILLS, *destinations.FAULTS]
 ISOLATED_FAULTS = ["cut", "cut-one-way", "cut-one-link", "cut-all", "full-disk", "power-cut", "power-cut-all",
                    "rolled-back-unseen", "cut-zone", "lost-node", "lost-node-command", "dead-then-reboot",
-                   "failed-disk", "truncation", "truncation-all"]
+                   "failed-disk", "truncation", "truncation-all", "lossy-node", "late-node", "flapping-node",
+                   "unreachable-node"]
 # Only when asked for, since libfaketime slows the nodes down for the whole run.
 CLOCK_FAULTS = ["clock-jump", "clock-jump-restart", "clock-jump-all"]
 # Also only when asked for, so that the usual run stays the same.

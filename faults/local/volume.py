@@ -6,7 +6,7 @@ import os
 import struct
 import subprocess
 
-from faults.local.isolation import COMMAND_SECONDS
+from harness.network import COMMAND_SECONDS
 
 SIZE = "8G"
 _LOOP_DEVICE_MAJOR = 7

@@ -21,7 +21,10 @@ faulty node blamed itself, and writes resumed after about 12 s.
 
 **Cost.** A lost probe blocks the connection for calls between two nodes until it is opened anew.
 
-**Left.** Loss on a single link moves no lease. And the faulty node still passes its own clients' writes on. A large one never arrives, and holds up the small ones
+**Since then** the probes (`LinkProbes`) only feed [the judge](../who-may-lead.md). It takes one link that loses large packets for a cut one, so both ends give their leases away
+(`BadLinksTest.aNodesWritesResumeWhileOnlyItsLinkToTheLeaseholderLosesLargePackets`).
+
+**Left.** The faulty node still passes its own clients' writes on. A large one never arrives, and holds up the small ones
 that share its connection, until they end as `UNKNOWN`. `BadLinksTest.aSmallWriteThroughANodeThatLosesLargePacketsIsNotLostWithALargeOne` is expected to fail. No fix was tried.
 
 `bench/large-packets` shows that on real nodes. In two runs of 90 s, all writes through the other two nodes took under 2 s once the leases had moved, which took about 10 s.

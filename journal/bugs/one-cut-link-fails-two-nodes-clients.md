@@ -19,9 +19,8 @@ and `leasesStayWhileAPeerIsCutOffFromAll`.
 **Beside dead nodes.** Dead peers at first counted against the third, so on five nodes one death hid a cut. A peer that no go-between
 reaches either no longer counts (`alsoWhileItMissesHalfOfItsPeers`). A node of 0.7.0 still counts it.
 
-**Left.** A cut is noticed only between nodes that share a range (`BadLinksTest` has that as a known issue). Nor is it acted on if either
-misses over a third of its live peers, as when two zones lose each other: moving their leases could overload the rest. Passing requests
-through a third node would cover both, and was not tried.
+**What that left.** A cut was noticed only between nodes that share a range. Nor was it acted on if either missed over a third of its live peers, as when two zones lose each other.
+[Relays](../relays.md) now pass such requests through a third node (`BadLinksTest`), and `CutLinks` has become one symptom of [the judge](../who-may-lead.md).
 
 **A bug of that fix.** When a partition healed, the other side's nodes still counted as dead, so the first one that a go-between reached looked like a cut link, and leases moved.
 `WriteOrderTest.inAPartitionOnlyTheMinorityWaitsAndOnlyUntilItHeals` showed it. A peer that could not be reached at all now gets the two seconds of patience anew.

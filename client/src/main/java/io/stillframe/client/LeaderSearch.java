@@ -158,6 +158,7 @@ final class LeaderSearch {
         if (response instanceof Response.Redirect(var route)) {
             if (route != null) {
                 dispatcher.routes.learn(route);
+                dispatcher.nodes.noteReached(route.leader(), node);
             } else if (strangers.add(node) && hasMoved() && !isObsolete()) {
                 askDirectory();
             }

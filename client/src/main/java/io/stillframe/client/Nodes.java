@@ -71,6 +71,15 @@ final class Nodes {
         });
     }
 
+    /** See {@link RpcCaller#noteReached}. */
+    void noteReached(int node, int witness) {
+        String address = addresses.get(node);
+        String witnessAddress = addresses.get(witness);
+        if (node != witness && address != null && witnessAddress != null) {
+            caller.noteReached(node, address, witnessAddress);
+        }
+    }
+
     /** Returns whether any address was news. */
     boolean learn(Map<Integer, String> found) {
         boolean news = !addresses.entrySet().containsAll(found.entrySet());

@@ -305,6 +305,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
                 }
                 if (route == null || route.leader() != sentTo) {
                     doubtLeader();
+                    dispatcher.successors.onRedirect(sentTo, readyNanos);
                 }
                 retry();
             }

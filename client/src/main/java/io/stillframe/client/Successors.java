@@ -5,6 +5,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,15 +20,34 @@ final class Successors {
     private static final Duration PAUSE = Duration.ofMillis(250);
     private static final int KEY_BYTES_PER_ROUND_MAX = 64 << 10;
 
+    private static final long LATE_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int REDIRECTS_PER_SECOND_MAX = 16;
+
     private final Dispatcher dispatcher;
     private final Set<Integer> pausing = new HashSet<>();
     private final Set<Integer> due = new HashSet<>();
+    private final Map<Integer, Integer> redirectsByNode = new HashMap<>();
+    private long countedSinceNanos;
 
     Successors(Dispatcher dispatcher) {
         this.dispatcher = dispatcher;
     }
 
-    /** A search has found another leader for a range of this node. */
+    /** A few quick redirects are the usual work of balancing, and cost less than a round of questions. */
+    void onRedirect(int node, long readyNanos) {
+        long nowNanos = dispatcher.loop.nanoTime();
+        if (Math.abs(nowNanos - countedSinceNanos) > SECOND_NANOS) {
+            countedSinceNanos = nowNanos;
+            redirectsByNode.clear();
+        }
+        if (redirectsByNode.merge(node, 1, Integer::sum) > REDIRECTS_PER_SECOND_MAX
+                || nowNanos - readyNanos > LATE_NANOS) {
+            onLeaseLeft(node);
+        }
+    }
+
+    /** This node no longer leads one of its ranges. */
     void onLeaseLeft(int node) {
         due.add(node);
         askIfDue(node);

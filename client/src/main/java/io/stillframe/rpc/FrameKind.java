@@ -16,7 +16,11 @@ public enum FrameKind {
     /** An id, a call's name, its JSON and any cargo. */
     CALL,
     /** An id, the node's clock and the JSON of a call's reply. */
-    REPLY;
+    REPLY,
+    /** A node's id. The receiver passes all later frames on to that node, and its answers back, from its hello on. */
+    RELAY,
+    /** From a node that relays, before any request: who its caller has proved to be, and the caller's address. */
+    RELAYED;
 
     private static final FrameKind[] ALL = values();
 

@@ -17,6 +17,7 @@ public record Hello(
     public static final Support PROTOCOL = new Support(2, 2);
     public static final Support FORMAT = new Support(4, 3);
 
+    private static final int FORMAT_WITH_RELAYS = 4;
     private static final Support OWN_FORMAT_ONLY = new Support(FORMAT.version, FORMAT.version);
 
     /** The version that a build uses, and the oldest that it can still work with. */
@@ -70,6 +71,11 @@ public record Hello(
     /** The same, for a caller that may only learn that it has been removed. */
     public Hello withAnyFormat() {
         return new Hello(protocol, FORMAT, clusterId, nodeId, linkTo, clock, application);
+    }
+
+    /** Whether its sender knows {@link FrameKind#RELAY} and {@link FrameKind#RELAYED}. */
+    public boolean knowsRelays() {
+        return format.version >= FORMAT_WITH_RELAYS;
     }
 
     public boolean opensLink() {

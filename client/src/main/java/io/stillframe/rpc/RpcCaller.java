@@ -4,6 +4,7 @@ import io.stillframe.net.ClientEnvironment;
 import io.stillframe.net.Network;
 import io.stillframe.net.Seeds;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ public final class RpcCaller implements AutoCloseable {
     private final ClusterCheck check;
     private final HeardClock clock;
     private final Map<String, RpcConnection> connections = new LinkedHashMap<>();
+    private final Detours detours;
     private boolean closed;
 
     public RpcCaller(ClientEnvironment environment, Loop loop, Self self) {
@@ -42,6 +44,10 @@ public final class RpcCaller implements AutoCloseable {
         this.loop = loop;
         this.self = self;
         this.clock = clock;
+        detours = new Detours(
+                loop,
+                this::direct,
+                (address, node) -> new RpcConnection(network, loop, self, check, address, clock, node));
     }
 
     /** A caller with connections of its own, which shares what this one has heard of the cluster's time. */
@@ -114,15 +120,30 @@ public final class RpcCaller implements AutoCloseable {
         return connection(address);
     }
 
+    /**
+     * Takes note that the node at {@code witness} is in touch with another node. If that has long been out of this caller's
+     * reach, its connection goes through the witness for as long as that lasts. Only for use on the loop.
+     */
+    public void noteReached(int node, String address, String witness) {
+        if (!closed) {
+            detours.consider(node, address, witness);
+        }
+    }
+
     /** The connection to an address, in whatever state. Only for use on the loop. */
     public RpcConnection connection(String address) {
+        RpcConnection direct = direct(address);
+        return direct.state() == RpcConnection.State.READY ? direct : detours.orElse(address, direct);
+    }
+
+    private RpcConnection direct(String address) {
         RpcConnection connection = connections.get(address);
         if (connection == null || (connection.isWorthReplacing() && !closed)) {
             if (connection == null) {
                 // Nodes that keep moving would leave ever more addresses behind.
                 connections.values().removeIf(RpcConnection::isWorthReplacing);
             }
-            connection = new RpcConnection(network, loop, self, check, address, clock);
+            connection = new RpcConnection(network, loop, self, check, address, clock, RangeDescriptor.NO_NODE);
             connections.put(address, connection);
             if (closed) {
                 connection.close(CLOSED);
@@ -135,6 +156,7 @@ public final class RpcCaller implements AutoCloseable {
     public void close() {
         loop.execute(() -> {
             closed = true;
+            detours.close(CLOSED);
             List.copyOf(connections.values()).forEach(connection -> connection.close(CLOSED));
         });
     }

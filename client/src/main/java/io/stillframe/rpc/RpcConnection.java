@@ -66,6 +66,9 @@ public final class RpcConnection {
     private final Silence silence = new Silence();
     private State state = State.CONNECTING;
     private boolean greeted;
+    /** The node to which the one that was dialled is yet to be asked to relay, if any. */
+    private int relayTo;
+
     private int nodeId = RangeDescriptor.NO_NODE;
     private boolean ticking;
     private long lastId;
@@ -83,7 +86,15 @@ public final class RpcConnection {
     private long closedAtNanos;
     private String problem = "it does not answer";
 
-    RpcConnection(Network network, Loop loop, Self self, ClusterCheck check, String address, HeardClock sharedClock) {
+    RpcConnection(
+            Network network,
+            Loop loop,
+            Self self,
+            ClusterCheck check,
+            String address,
+            HeardClock sharedClock,
+            int relayTo) {
+        this.relayTo = relayTo;
         this.check = check;
         this.self = self;
         this.sharedClock = sharedClock;
@@ -209,7 +220,7 @@ public final class RpcConnection {
     private void tick() {
         ticking = false;
         if (retired && outstanding.isEmpty()) {
-            close("another node answers there");
+            close("another connection has taken its place");
         }
         if (state == State.CLOSED || (state == State.READY && outstanding.isEmpty())) {
             silence.onHeard();
@@ -240,9 +251,23 @@ public final class RpcConnection {
             close(objection);
             return;
         }
+        if (relayTo != RangeDescriptor.NO_NODE) {
+            askToRelay(node);
+            return;
+        }
         hear(node.clock());
         nodeId = node.nodeId();
         greeted = true;
+    }
+
+    /** The relay's own clock is not heard, since a write's expiry rests on that of the node which gets it. */
+    private void askToRelay(Hello relay) {
+        if (relay.knowsRelays()) {
+            connection.send(FrameKind.RELAY.start(8).writeVarint(relayTo).toBytes());
+            relayTo = RangeDescriptor.NO_NODE;
+        } else {
+            close("it does not relay");
+        }
     }
 
     private void hear(long reading) {
@@ -298,7 +323,7 @@ public final class RpcConnection {
             } catch (StillframeException e) {
                 close(e.getMessage());
             }
-            if (state == State.CONNECTING || state == State.SILENT) {
+            if (greeted && (state == State.CONNECTING || state == State.SILENT)) {
                 changeTo(State.READY);
             }
         }

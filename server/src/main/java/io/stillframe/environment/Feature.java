@@ -25,6 +25,8 @@ public enum Feature {
 
     BORROWED_FULLS(Release.V0_8_0, "a full that borrows a former cluster's backups"),
 
+    LEAD_ZONES(Release.V0_8_0, "placement.lead-zones"),
+
     DRILLS(Release.V0_8_0, "a drill of a sample, or on a schedule"),
 
     REJOINING(Release.V0_8_0, "making a former source a standby without a copy"),

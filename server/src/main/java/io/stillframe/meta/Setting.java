@@ -5,9 +5,13 @@ import io.stillframe.protocol.StillframeException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One cluster setting: its name, default and valid values.
@@ -106,6 +110,12 @@ public final class Setting<T> {
             either("on", "off"),
             "Whether ranges split, merge and move to even out load; repairs and splits by size always go on");
 
+    public static final Setting<Set<String>> LEAD_ZONES = define(
+            "placement.lead-zones",
+            "",
+            Setting::parseZones,
+            "The zones that hold leases while they can, such as a,b. If empty, any zone that is not far from the others");
+
     private final String name;
     private final String defaultText;
     private final Function<String, T> parser;
@@ -184,6 +194,13 @@ public final class Setting<T> {
             }
             return value;
         };
+    }
+
+    private static Set<String> parseZones(String text) {
+        return Stream.of(text.split(",", -1))
+                .map(String::strip)
+                .filter(zone -> !zone.isEmpty())
+                .collect(Collectors.toCollection(() -> new TreeSet<>(String.CASE_INSENSITIVE_ORDER)));
     }
 
     private static Integer parseFactor(String text) {

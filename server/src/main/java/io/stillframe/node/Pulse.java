@@ -1,31 +1,36 @@
 package io.stillframe.node;
 
+import io.stillframe.range.health.SymptomFigure;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.Arrays;
 
-/** Measures for how much of the time a thread that wakes gets no processor. Its loop must have no other work. */
+/**
+ * Measures how long a thread that wakes waits for a processor. That shows a stopped process, a limit on CPU and stolen
+ * time, but not a node that is merely busy. Its loop must have no other work. See {@code journal/starved-nodes.md}.
+ */
 final class Pulse {
     private static final Duration SLEEP = Duration.ofMillis(25);
     private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
-
-    /** The node's own threads seldom keep a core for this long. */
-    private static final long LATE_NANOS = Duration.ofMillis(5).toNanos();
-
-    record Window(long latePercent, long meanDelayNanos) {}
+    /** Their median counts, so one long pause does not. */
+    private static final int WINDOWS = 5;
 
     private final Loop loop;
-    private final Consumer<Window> onWindow;
+    private final long[] meanDelayMicros = new long[WINDOWS];
+    private int nextWindow;
     private long elapsedNanos;
-    private long lateNanos;
     private int wakings;
+    private volatile SymptomFigure delay = SymptomFigure.NONE;
     private volatile boolean closed;
 
-    /** {@code onWindow} is called about twice a second, on the loop. */
-    Pulse(Loop loop, Consumer<Window> onWindow) {
+    Pulse(Loop loop) {
         this.loop = loop;
-        this.onWindow = onWindow;
         loop.execute(this::sleep);
+    }
+
+    /** In microseconds. Any thread may ask. */
+    SymptomFigure delay() {
+        return delay;
     }
 
     void close() {
@@ -39,19 +44,21 @@ final class Pulse {
         }
     }
 
-    /** A late waking stands for its whole sleep, which may have had more such moments. */
     private void wake(long sleptNanos) {
         elapsedNanos += sleptNanos;
         wakings++;
-        if (sleptNanos - SLEEP.toNanos() > LATE_NANOS) {
-            lateNanos += sleptNanos;
-        }
         if (elapsedNanos >= WINDOW_NANOS) {
-            onWindow.accept(new Window(100 * lateNanos / elapsedNanos, elapsedNanos / wakings - SLEEP.toNanos()));
+            endWindow(Math.max(0, elapsedNanos / wakings - SLEEP.toNanos()) / 1_000);
             wakings = 0;
             elapsedNanos = 0;
-            lateNanos = 0;
         }
         sleep();
+    }
+
+    private void endWindow(long micros) {
+        meanDelayMicros[nextWindow] = micros;
+        nextWindow = (nextWindow + 1) % WINDOWS;
+        long[] sorted = Arrays.stream(meanDelayMicros).sorted().toArray();
+        delay = new SymptomFigure(sorted[WINDOWS / 2], Math.max(micros, sorted[WINDOWS - 2]));
     }
 }

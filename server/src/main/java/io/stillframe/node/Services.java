@@ -52,10 +52,7 @@ final class Services implements AgentConfig.Host {
     private final BackupService backups;
     private final ReplicaAudit audit;
     private final SilentPeers silentPeers;
-    private final CutLinks cutLinks;
-    private final LargePackets largePackets;
-    private final CpuShortage cpuShortage;
-    private final FullPeers fullPeers;
+    private final HealthWatch health;
     private final FrontDoor frontDoor;
     private boolean checkingDisk;
     private boolean doubtsNewRanges = true;
@@ -124,12 +121,15 @@ final class Services implements AgentConfig.Host {
                 () -> BackupHistory.of(jobs),
                 config.listener()::onUnusableDisk);
         silentPeers = new SilentPeers(config, loop, caller, replicas, agent);
-        Handicaps handicaps = new Handicaps(agent, ranges);
-        cpuShortage = new CpuShortage(agent, handicaps, environment.newLoop("pulse"), ranges);
-        cutLinks = new CutLinks(agent, handicaps, replicas.ranges()::absences);
-        largePackets = new LargePackets(agent, new RpcCaller(environment, loop, self), replicas, handicaps);
-        fullPeers = new FullPeers(agent, ranges);
-        frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, watcher);
+        health = new HealthWatch(
+                agent,
+                replicas,
+                environment.newLoop("pulse"),
+                () -> new RpcCaller(environment, loop, self),
+                server.clientReach(),
+                () -> diskUse().full());
+        server.relayTo(replicas.roster()::addressOf);
+        frontDoor = new FrontDoor(identity.nodeId(), ranges, health, loop, governor, watcher);
         ranges.watchFullDisks(frontDoor::hasFullDisk);
         replicas.courier().serveHereWith(frontDoor::serveStep);
         server.tellTimeWith(() -> CompletableFuture.allOf().thenComposeAsync(_ -> present(), loop));
@@ -174,9 +174,7 @@ final class Services implements AgentConfig.Host {
         });
         governor.close();
         silentPeers.close();
-        cutLinks.close();
-        largePackets.close();
-        cpuShortage.close();
+        health.close();
         client.close();
     }
 
@@ -336,7 +334,7 @@ final class Services implements AgentConfig.Host {
         DiskUse use = replicas.ranges().hasLackedRoom() ? measured.filled() : measured;
         frontDoor.setDisk(use.withoutDebt());
         replicas.ranges().setDiskSpace(measured.spareBytes(), use.full());
-        fullPeers.tick(use.full());
+
         replicas.store().setDiskSpace(measured.spareBytes(), use.nearlyFull());
     }
 }

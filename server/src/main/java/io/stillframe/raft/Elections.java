@@ -153,7 +153,7 @@ final class Elections {
         if (term == log.term() && raft.leadership() == null && mayStand()) {
             stickyLeader.release();
             stand(Ballot.HANDOVER);
-            imposer = host.wantsToLead() ? NO_NODE : from;
+            imposer = host.wantsToLead() && !host.prefersAnotherLeader() ? NO_NODE : from;
             imposedTerm = log.term();
         }
     }

@@ -31,13 +31,15 @@ final class Handover {
     final Progress heir;
 
     private final long trialIndex;
+    private final long roundTripNanos;
     private final long startNanos;
     private OptionalLong ownNanos = OptionalLong.empty();
     private Stage stage = Stage.ON_TRIAL;
     private long deadlineNanos;
 
-    /** The trial's entry has just been proposed. */
-    Handover(Progress heir, long trialIndex, long nowNanos) {
+    /** The trial's entry has just been proposed. The heir may be further away than the followers that commit it. */
+    Handover(Progress heir, long trialIndex, long roundTripNanos, long nowNanos) {
+        this.roundTripNanos = roundTripNanos;
         this.heir = heir;
         this.trialIndex = trialIndex;
         this.startNanos = nowNanos;
@@ -46,7 +48,7 @@ final class Handover {
 
     /** For a leader that must go even if that stalls the range. */
     static Handover withoutTrial(Progress heir, long nowNanos) {
-        Handover handover = new Handover(heir, 0, nowNanos);
+        Handover handover = new Handover(heir, 0, 0, nowNanos);
         handover.close(nowNanos, CLOSED_NANOS_MAX);
         return handover;
     }
@@ -64,7 +66,8 @@ final class Handover {
         long elapsedNanos = nowNanos - startNanos;
         if (stage == Stage.ON_TRIAL && ownNanos.isEmpty() && ownAppliedIndex >= trialIndex) {
             ownNanos = OptionalLong.of(elapsedNanos);
-            deadlineNanos = startNanos + Math.min(TRIAL_NANOS_MAX, SLACK_NANOS + ROUND_TRIPS * elapsedNanos);
+            deadlineNanos = startNanos
+                    + Math.min(TRIAL_NANOS_MAX, SLACK_NANOS + ROUND_TRIPS * Math.max(elapsedNanos, roundTripNanos));
         }
         if (nowNanos - deadlineNanos > 0) {
             stage = Stage.FAILED;

@@ -214,7 +214,11 @@ public final class Leadership {
     public boolean handOver(int node) {
         Progress heir = heir(node);
         if (heir != null) {
-            handover = new Handover(heir, propose(Entry.Kind.EMPTY, new byte[0]).index(), host.nanoTime());
+            handover = new Handover(
+                    heir,
+                    propose(Entry.Kind.EMPTY, new byte[0]).index(),
+                    promises.roundTripNanos(node),
+                    host.nanoTime());
         }
         return heir != null;
     }

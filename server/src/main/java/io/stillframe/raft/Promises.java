@@ -21,4 +21,9 @@ public interface Promises {
 
     /** False for a while after a restart, since promises made before it are forgotten. */
     boolean mayVote();
+
+    /** Of the heartbeats to that node, or 0 if it is not known. */
+    default long roundTripNanos(int node) {
+        return 0;
+    }
 }

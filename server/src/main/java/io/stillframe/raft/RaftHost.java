@@ -33,6 +33,11 @@ public interface RaftHost extends Tuning {
 
     boolean wantsToLead();
 
+    /** Whether it would rather that another voter led. It still stands at once, and hands over afterwards. */
+    default boolean prefersAnotherLeader() {
+        return false;
+    }
+
     /** Whether the link to this node has room for more entries. */
     boolean hasRoomFor(int node);
 

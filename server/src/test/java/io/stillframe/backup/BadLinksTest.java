@@ -73,11 +73,8 @@ class BadLinksTest {
         pass(60);
         AsyncClient client = cluster.newClient(_ -> ClientOptions.of(stranger.address()));
 
-        KnownIssue.expectedToFail(
-                "the metadata group has no leader",
-                () -> assertThatCode(
-                                () -> cluster.await(() -> client.call(new Admin.GetStatus(), Duration.ofSeconds(30))))
-                        .doesNotThrowAnyException());
+        assertThatCode(() -> cluster.await(() -> client.call(new Admin.GetStatus(), Duration.ofSeconds(30))))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -87,9 +84,7 @@ class BadLinksTest {
 
     @Test
     void aNodeWritesWhileItIsCutFromOverAThirdOfItsLivePeers() {
-        KnownIssue.expectedToFail(
-                "cannot reach " + holder.address(),
-                () -> assertThatCode(() -> writeAfterLosingTheLeaseholderAnd(1)).doesNotThrowAnyException());
+        assertThatCode(() -> writeAfterLosingTheLeaseholderAnd(1)).doesNotThrowAnyException();
     }
 
     /** All five nodes have a replica, so the follower has four peers. */
@@ -144,7 +139,7 @@ class BadLinksTest {
         client.put(TestCluster.key(0), new byte[3000]);
 
         KnownIssue.expectedToFail(
-                "did not answer",
+                "no answer in 20000 ms",
                 () -> assertThatCode(() -> cluster.await(() -> client.put(TestCluster.key(1), new byte[10])))
                         .doesNotThrowAnyException());
     }
@@ -161,10 +156,9 @@ class BadLinksTest {
             pass(5);
         }
 
-        KnownIssue.expectedToFail(
-                "did not answer",
-                () -> assertThatCode(() -> cluster.await(() -> client.put(TestCluster.key(0), new byte[3000])))
-                        .doesNotThrowAnyException());
+        assertThatCode(() -> cluster.await(() -> client.put(TestCluster.key(0), new byte[3000])))
+                .doesNotThrowAnyException();
+        assertThat(range().leader()).isNotIn(holder.id(), follower.id());
 
         simulator.network().heal();
         cluster.await(() -> client.put(TestCluster.key(0), new byte[3000]));

@@ -23,8 +23,19 @@ class CpuShortageTest {
         for (int i = 0; i < 10; i++) {
             cluster.withId(2).freeze(Duration.ofMillis(700));
             cluster.runFor(Duration.ofSeconds(3));
-
             assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("short of CPU"));
+        }
+    }
+
+    @Test
+    void aRarePauseOfAnyLengthCostsNoLease() {
+        TestCluster cluster = TestCluster.of(3);
+        for (int millis : List.of(300, 700, 2_000, 6_000)) {
+            cluster.withId(2).freeze(Duration.ofMillis(millis));
+            for (int i = 0; i < 5; i++) {
+                cluster.runFor(Duration.ofSeconds(4));
+                assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("gives its leases away"));
+            }
         }
     }
 

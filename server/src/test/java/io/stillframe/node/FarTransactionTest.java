@@ -49,6 +49,7 @@ class FarTransactionTest {
     void aRangeThatHasNotHeardOfACommitIsNeitherBehindItNorQuiet() {
         cluster.nodes.forEach(
                 other -> cluster.simulator.network().setExtraDelay(other.machine, yonder.machine, 30_000_000));
+        cluster.keepLeaseOnFarNode(YONDER, yonder);
         cluster.runFor(Duration.ofSeconds(30));
         long before = cluster.put("west", "0");
         cluster.get("west");

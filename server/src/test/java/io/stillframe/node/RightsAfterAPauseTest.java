@@ -78,6 +78,8 @@ class RightsAfterAPauseTest {
         // A change of a setting has every node renew its lease.
         cluster.set("export.slots", "3");
         cutFromMetadataGroup(leader);
+        // That loop would relay its reports, and it would learn of the revocation in time.
+        cluster.withId(4).stall("cargo", Duration.ofMinutes(1));
         CompletableFuture<?> revoked = revoke();
         cluster.runFor(UserCalls.RIGHTS_LEASE.minusMillis(400));
         Request request = kind.equals("get")

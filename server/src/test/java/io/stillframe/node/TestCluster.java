@@ -20,6 +20,7 @@ import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import java.nio.charset.StandardCharsets;
@@ -105,6 +106,10 @@ final class TestCluster {
             throw (RuntimeException) Futures.unwrap(future.exceptionNow());
         }
         return future.resultNow();
+    }
+
+    SimMachine outsideMachine() {
+        return outside.machine();
     }
 
     AsyncClient client() {
@@ -208,6 +213,13 @@ final class TestCluster {
                 simulator.network().setExtraDelay(other.machine, far.machine, delay.toNanos());
             }
         }
+    }
+
+    /** A node that has just become far hands its leases over, but keeps one that is then moved to it. */
+    void keepLeaseOnFarNode(Key key, TestNode far) {
+        runFor(Duration.ofSeconds(5));
+        call(new Admin.MoveLease(key, far.id()));
+        runFor(Duration.ofSeconds(1));
     }
 
     void runFor(Duration duration) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.access.User;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.client.AsyncClient;
@@ -202,9 +201,7 @@ class UsersTest {
         cluster.simulator.network().heal();
         cluster.runFor(UserCalls.RIGHTS_LEASE);
         assertThat(admitsAnn(apart)).isTrue();
-        KnownIssue.expectedToFail(
-                "admitted during the cut",
-                () -> assertThat(admitted).as("admitted during the cut").isTrue());
+        assertThat(admitted).as("admitted during the cut").isTrue();
     }
 
     @Test

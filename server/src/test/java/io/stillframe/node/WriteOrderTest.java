@@ -56,6 +56,7 @@ class WriteOrderTest {
         for (TestNode other : cluster.nodes) {
             cluster.simulator.network().setExtraDelay(other.machine, yonder.machine, 30_000_000);
         }
+        cluster.keepLeaseOnFarNode(YONDER, yonder);
         List<Duration> near = new ArrayList<>();
         for (int step = 1; step <= 20; step++) {
             Duration error = Duration.ofMillis(200L * step);

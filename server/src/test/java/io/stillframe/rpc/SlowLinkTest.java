@@ -40,7 +40,7 @@ class SlowLinkTest {
             return new Sink();
         };
         RpcConnection connection =
-                new RpcConnection(network, loop, Self.CLIENT, ClusterCheck.ANY, "n1:7000", new HeardClock(loop));
+                new RpcConnection(network, loop, Self.CLIENT, ClusterCheck.ANY, "n1:7000", new HeardClock(loop), 0);
         receiver.onFrame(Hello.of(Self.CLIENT, RangeDescriptor.NO_NODE).toFrame());
         connection.send(new Request.Time(Key.of("k")), _ -> {});
 

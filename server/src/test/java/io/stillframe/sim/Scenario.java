@@ -9,6 +9,7 @@ import io.stillframe.node.ContentionScenario;
 import io.stillframe.node.CostScenario;
 import io.stillframe.node.CrowdedScenario;
 import io.stillframe.node.OutageScenario;
+import io.stillframe.node.OutlierScenario;
 import io.stillframe.node.PauseScenario;
 import io.stillframe.node.ProbationScenario;
 import io.stillframe.node.RightsScenario;
@@ -77,6 +78,8 @@ public enum Scenario {
     ADDRESSES,
     /** Whole nodes on machines that withhold the processor. */
     CROWDED,
+    /** Whole nodes, of which one loses packets, is late, keeps falling silent or is out of the clients' reach. */
+    OUTLIERS,
     /** Whole nodes with small disks, under small requests that cost much. */
     COSTS,
     /** Whole nodes under many transactions on the same few keys. */
@@ -153,6 +156,7 @@ public enum Scenario {
             case COMMANDS -> new CommandScenario(simulator).run();
             case RIGHTS -> new RightsScenario(simulator).run();
             case CROWDED -> new CrowdedScenario(simulator).run();
+            case OUTLIERS -> new OutlierScenario(simulator).run();
             case COSTS -> new CostScenario(simulator).run();
             case CONTENTION -> new ContentionScenario(simulator).run();
             case PIPELINES -> new ContentionScenario(simulator).runPipelines();

@@ -6,6 +6,7 @@ import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Network;
 import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Function;
@@ -24,6 +25,7 @@ final class SimConnection implements Connection {
     private @Nullable SimConnection peer;
     private boolean closed;
     private boolean inFlight;
+    private long resentPackets;
 
     private record Frame(byte[] bytes, @Nullable Trail trail) {}
 
@@ -44,6 +46,11 @@ final class SimConnection implements Connection {
                 new Frame(frame, simulator.followsTrails() ? Trail.after(Trail.Step.FRAME, "from " + host()) : null));
         resume();
         return true;
+    }
+
+    @Override
+    public long resentPackets() {
+        return resentPackets;
     }
 
     @Override
@@ -99,7 +106,14 @@ final class SimConnection implements Connection {
         if (!inFlight && peer != null && (closed || !outgoing.isEmpty())) {
             inFlight = true;
             int frames = outgoing.size();
-            simulator.after(simulator.network().delayNanos(host(), peer.host()), () -> arrive(frames));
+            long nanos = simulator.network().delayNanos(host(), peer.host());
+            for (int i = 0; i < frames; i++) {
+                if (simulator.network().losesPacket(host(), peer.host())) {
+                    resentPackets++;
+                    nanos = Math.max(nanos, simulator.between(Duration.ofMillis(5), Duration.ofMillis(210)));
+                }
+            }
+            simulator.after(nanos, () -> arrive(frames));
         }
     }
 

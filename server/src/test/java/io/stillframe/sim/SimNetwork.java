@@ -29,6 +29,7 @@ public final class SimNetwork {
     private final Set<Link> blocked = new HashSet<>();
     private final Set<SimConnection> open = new LinkedHashSet<>();
     private final Map<Link, Long> extraDelayNanos = new HashMap<>();
+    private final Map<Link, Double> lossShares = new HashMap<>();
     private final Set<String> deaf = new LinkedHashSet<>();
     private final Map<String, Integer> frameBytesMax = new HashMap<>();
     private final Map<Link, Integer> linkFrameBytesMax = new HashMap<>();
@@ -52,6 +53,15 @@ public final class SimNetwork {
     /** Adds this to every frame's time in one direction. */
     public void setExtraDelay(SimMachine from, SimMachine to, long nanos) {
         extraDelayNanos.put(new Link(from.name(), to.name()), nanos);
+    }
+
+    /** A lost packet holds up its connection until TCP sends it again. */
+    public void setLoss(SimMachine from, SimMachine to, double share) {
+        lossShares.put(new Link(from.name(), to.name()), share);
+    }
+
+    boolean losesPacket(String from, String to) {
+        return !lossShares.isEmpty() && simulator.chance(lossShares.getOrDefault(new Link(from, to), 0.0));
     }
 
     public void clearExtraDelays() {
@@ -103,6 +113,7 @@ public final class SimNetwork {
 
     public void heal() {
         deaf.clear();
+        lossShares.clear();
         blocked.clear();
         frameBytesMax.clear();
         linkFrameBytesMax.clear();

@@ -32,6 +32,8 @@ import io.stillframe.protocol.Now;
 import io.stillframe.protocol.NowIn;
 import io.stillframe.range.MetaLease;
 import io.stillframe.range.Ranges;
+import io.stillframe.range.health.Reluctance;
+import io.stillframe.range.health.Ruling;
 import io.stillframe.rpc.Errand;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.runtime.Futures;
@@ -78,7 +80,8 @@ public final class Agent implements Cluster, AutoCloseable {
     private RangeSurvey survey = new RangeSurvey();
     private @Nullable Leader leader;
     private boolean stopping;
-    private boolean handicapped;
+    private Ruling ruling = Ruling.FIT;
+    private boolean unfit;
     private boolean refusingLeases;
 
     /** Call it on the control loop. */
@@ -87,7 +90,7 @@ public final class Agent implements Cluster, AutoCloseable {
         roster = config.roster();
         ranges = config.ranges();
         jobs = new JobCluster(this, config.jobsLoop(), config.server(), config.jobsCaller());
-        link = new LeaderLink(this, roster, () -> leader, config.random());
+        link = new LeaderLink(this, config.caller(), roster, () -> leader, config.random());
         reporter = new Reporter(config, this, link, this::figures, this::isHalting, this::hear);
         upgradeDesk = new UpgradeDesk(this, config, reporter::reportNow);
         rightsLease = new RightsLease(
@@ -210,9 +213,13 @@ public final class Agent implements Cluster, AutoCloseable {
         reporter.hurry();
     }
 
-    /** A node with a handicap refuses leases. */
-    public void setHandicapped(boolean hasHandicap) {
-        handicapped = hasHandicap;
+    public void follow(Ruling next) {
+        Internal.Appetite before = appetite();
+        ruling = next;
+        if (appetite() != before) {
+            reporter.hurry();
+        }
+        reviewRefusal();
     }
 
     public boolean refusesLeases() {
@@ -222,6 +229,7 @@ public final class Agent implements Cluster, AutoCloseable {
     /** Gives this node's leases away, before a stop. */
     public CompletableFuture<Void> handOver() {
         stopping = true;
+        unfit = true;
         refusingLeases = true;
         reporter.reportNow();
         return ranges.refuseLeases(true);
@@ -361,7 +369,7 @@ public final class Agent implements Cluster, AutoCloseable {
                         : leader.answerWrapped(request));
         handle(Internal.FindLeader.class, Role.NODE, _ -> {
             long term = leader != null && leader.isLeading() ? leader.term() : 0;
-            return CompletableFuture.completedFuture(new Internal.LeaderHint(term, roster.metaVoters()));
+            return CompletableFuture.completedFuture(new Internal.LeaderHint(term, roster.metaVoters(), link.leader()));
         });
         handle(Internal.Nudge.class, Role.NODE, nudge -> {
             roster.hint(nudge.leader());
@@ -424,16 +432,29 @@ public final class Agent implements Cluster, AutoCloseable {
         return stopping || config.host().hasOldDisk();
     }
 
-    private void tick() {
-        boolean refuse = isHalting()
-                || handicapped
+    private Internal.Appetite appetite() {
+        if (ruling.refusesLeases() || ruling.reluctance() != Reluctance.NONE) {
+            return Internal.Appetite.NONE;
+        }
+        return ruling.grade() == Ruling.Grade.FIT ? Internal.Appetite.MORE : Internal.Appetite.NO_MORE;
+    }
+
+    private void reviewRefusal() {
+        unfit = isHalting()
+                || ruling.refusesLeases()
                 || state() != NodeStatus.State.ACTIVE
                 || config.host().diskUse().full();
+        // Nodes of 0.7.1 know no reluctance, and would hand the leases back.
+        boolean refuse = unfit || (ruling.reluctance() != Reluctance.NONE && !has(Feature.LEAD_ZONES));
         if (refuse != refusingLeases) {
             refusingLeases = refuse;
             ranges.refuseLeases(refuse);
             reporter.hurry();
         }
+    }
+
+    private void tick() {
+        reviewRefusal();
         link.tick();
         reporter.tick();
         rightsLease.tick();
@@ -458,12 +479,13 @@ public final class Agent implements Cluster, AutoCloseable {
                 config.store().collectedVersions(),
                 exports(),
                 config.host().diskUse(),
-                !refusingLeases,
+                !unfit,
                 config.release(),
                 warnings(),
                 ranges.applyDelays(),
                 Release.ownVersion(),
-                upgradeDesk.figures());
+                upgradeDesk.figures(),
+                appetite());
     }
 
     private void changeRoster(Runnable change) {

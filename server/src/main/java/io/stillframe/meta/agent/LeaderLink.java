@@ -12,6 +12,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.RunOnce;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.RpcCaller;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ final class LeaderLink {
     private static final int WAITING_MAX = 10_000;
 
     private final Cluster cluster;
+    private final RpcCaller caller;
     private final Roster roster;
     private final Supplier<@Nullable Leader> localLeader;
     private final RandomGenerator random;
@@ -70,8 +72,14 @@ final class LeaderLink {
         }
     }
 
-    LeaderLink(Cluster cluster, Roster roster, Supplier<@Nullable Leader> localLeader, RandomGenerator random) {
+    LeaderLink(
+            Cluster cluster,
+            RpcCaller caller,
+            Roster roster,
+            Supplier<@Nullable Leader> localLeader,
+            RandomGenerator random) {
         this.cluster = cluster;
+        this.caller = caller;
         this.roster = roster;
         this.localLeader = localLeader;
         this.random = random;
@@ -81,6 +89,11 @@ final class LeaderLink {
 
     boolean leadsTo(int node) {
         return !inDoubt && leader == node;
+    }
+
+    /** {@code NO_NODE} while it is in doubt. */
+    int leader() {
+        return inDoubt ? RangeDescriptor.NO_NODE : leader;
     }
 
     boolean hasLeader() {
@@ -171,8 +184,20 @@ final class LeaderLink {
                         .filter(voter -> voter.id() != cluster.nodeId())
                         .forEach(roster::hint);
                 hint.metaVoters().forEach(voter -> suggested.add(voter.id()));
+                noteReached(hint.leader(), node);
             }
         });
+    }
+
+    /** Only this node's own link to the leader may be cut. */
+    private void noteReached(int itsLeader, int witness) {
+        if (itsLeader != RangeDescriptor.NO_NODE && itsLeader != cluster.nodeId() && itsLeader != witness) {
+            String address = roster.addressOf(itsLeader);
+            String witnessAddress = roster.addressOf(witness);
+            if (address != null && witnessAddress != null) {
+                caller.noteReached(itsLeader, address, witnessAddress);
+            }
+        }
     }
 
     private <R> void send(Waiting<R> entry) {

@@ -34,8 +34,8 @@ public final class Internal {
 
     public record FindLeader() implements Call<LeaderHint> {}
 
-    /** The term is 0 unless the node that answers is the leader. */
-    public record LeaderHint(long term, List<Member> metaVoters) {}
+    /** The term is 0 unless the node that answers is the leader. {@code leader} is 0 unless it is in touch with one. */
+    public record LeaderHint(long term, List<Member> metaVoters, int leader) {}
 
     /** Tells a node that the leader has news. It answers once it has reported, and so heard the news. */
     public record Nudge(Member leader, long term) implements Call<Call.Ok> {}
@@ -153,6 +153,19 @@ public final class Internal {
      */
     public record UpgradeFigures(int savedRelease, boolean held, long runNanos) {}
 
+    /** What a node asks of balancing, for its leases. */
+    public enum Appetite {
+        MORE,
+        NO_MORE,
+        NONE
+    }
+
+    /**
+     * What a node reports of itself.
+     *
+     * @param takesLeases false if it is to get no replicas either
+     * @param appetite null from a node of 0.7.1
+     */
     public record NodeFigures(
             long requestsPerSecond,
             long writeP99Micros,
@@ -164,9 +177,26 @@ public final class Internal {
             List<String> warnings,
             ApplyDelays applyDelays,
             @Nullable String version,
-            @Nullable UpgradeFigures upgrade) {
+            @Nullable UpgradeFigures upgrade,
+            @Nullable Appetite appetite) {
         public static final NodeFigures NONE = new NodeFigures(
-                0, 0, 0, NodeStatus.Exports.NONE, DiskUse.UNKNOWN, false, 0, List.of(), ApplyDelays.NONE, null, null);
+                0,
+                0,
+                0,
+                NodeStatus.Exports.NONE,
+                DiskUse.UNKNOWN,
+                false,
+                0,
+                List.of(),
+                ApplyDelays.NONE,
+                null,
+                null,
+                null);
+
+        @Override
+        public Appetite appetite() {
+            return appetite == null ? Appetite.MORE : appetite;
+        }
 
         /** A node that does not run from its jar gives only its release. */
         @Override

@@ -1,5 +1,6 @@
 package io.stillframe.meta.leader;
 
+import io.stillframe.environment.Feature;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branches;
 import io.stillframe.meta.Admin;
@@ -274,6 +275,13 @@ public final class LeaderCalls {
     }
 
     private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
+        if (Setting.named(call.name()) == Setting.LEAD_ZONES) {
+            if (!cluster.has(Feature.LEAD_ZONES)) {
+                throw Feature.LEAD_ZONES.refusal();
+            }
+            leader.nodeCommands.requireZones(
+                    leader.settings().with(call.name(), call.value()).get(Setting.LEAD_ZONES));
+        }
         return leader.set(call.name(), call.value())
                 .thenCompose(_ -> nudgeAll())
                 .thenApply(_ -> Setting.named(call.name()).describe(call.value()));

@@ -34,6 +34,6 @@ final class LeaseShare {
     }
 
     int leasesKept(double evenShare) {
-        return Double.isInfinite(share) ? Integer.MAX_VALUE : (int) Math.ceil(share * evenShare);
+        return Double.isInfinite(share) ? Integer.MAX_VALUE : (int) Math.max(1, Math.ceil(share * evenShare));
     }
 }

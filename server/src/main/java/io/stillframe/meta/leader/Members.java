@@ -168,9 +168,10 @@ final class Members {
         return last != null && isLive(id) ? last.figures() : Internal.NodeFigures.NONE;
     }
 
-    /** What each live node last reported. */
+    /** What each live node last reported, unless it wants no leases. */
     Map<Integer, ApplyDelays> applyDelays() {
         return live().stream()
+                .filter(id -> figures(id).appetite() != Internal.Appetite.NONE)
                 .boxed()
                 .collect(Collectors.toMap(id -> id, id -> figures(id).applyDelays()));
     }
@@ -193,8 +194,8 @@ final class Members {
                 leaving,
                 willing && !figures.disk().nearlyFull(),
                 willing && figures.disk().nearlyFull(),
-                willing ? ramp.leasesMax(id) : 0,
-                ramp.leasesKept(id));
+                willing && figures.appetite() == Internal.Appetite.MORE ? ramp.leasesMax(id) : 0,
+                figures.appetite() == Internal.Appetite.NONE ? 0 : ramp.leasesKept(id));
     }
 
     /**

@@ -12,7 +12,9 @@ import io.stillframe.protocol.StillframeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -104,6 +106,20 @@ final class NodeCommands {
         members.setState(id, NodeStatus.State.REMOVED);
     }
 
+    /** A mistyped name would otherwise put all leases on the other zones that are named. */
+    void requireZones(Set<String> named) {
+        Set<String> zones = list().stream()
+                .map(NodeStatus::zone)
+                .filter(zone -> !zone.isEmpty())
+                .collect(Collectors.toCollection(() -> new TreeSet<>(String.CASE_INSENSITIVE_ORDER)));
+        for (String zone : named) {
+            if (!zones.contains(zone)) {
+                throw refusal("no node is in zone '%s'; the zones are %s. An empty value lets the cluster choose"
+                        .formatted(zone, zones));
+            }
+        }
+    }
+
     /** The metadata group counts as a range here, though never as one more than there are. So does an unreported half of a split. */
     Shortfall shortfall(int factor) {
         int underReplicated = directory.gaps().size();
@@ -147,19 +163,37 @@ final class NodeCommands {
         return counted < factor || spare < factor / 2;
     }
 
-    /** Names the way out for ranges that have no majority. */
+    /** Names the way out for ranges that have no majority. A repair can lose writes, so it comes last. */
     List<String> remedy(Shortfall shortfall) {
-        String down = members.all().stream()
+        List<String> down = members.all().stream()
                 .filter(member -> !members.isLive(member.id())
                         && (member.state().mayReturn()
                                 || !directory.holdings(member.id()).rangeIds().isEmpty()))
                 .map(member -> String.valueOf(member.id()))
-                .collect(Collectors.joining(","));
-        return shortfall.unavailable() == 0 || down.isEmpty()
-                ? List.of()
-                : List.of(
-                        "%d ranges have no majority, and backups wait for them; start the nodes that are down or, if those are gone for good, run `stillframe range repair --lost %s`"
-                                .formatted(shortfall.unavailable(), down));
+                .toList();
+        if (shortfall.unavailable() == 0 || down.isEmpty()) {
+            return List.of();
+        }
+        String repair = "`stillframe range repair --lost %s`, which can lose writes".formatted(String.join(",", down));
+        String steps = mayOnlyWait()
+                ? down.stream().map("`stillframe node lost %s`"::formatted).collect(Collectors.joining(" and "))
+                        + ", which ends the wait of rebooted nodes. Only if that does not help, run " + repair
+                : repair;
+        return List.of(
+                "%d ranges have no majority, and backups wait for them; start the nodes that are down or, if those are gone for good, run %s"
+                        .formatted(shortfall.unavailable(), steps));
+    }
+
+    /** Whether some range takes no writes though most of its voters run, as when one of them has rebooted. */
+    private boolean mayOnlyWait() {
+        return fitness.leaderlessGaps() > 0
+                || fitness.census().stream()
+                        .filter(group -> group.availability() == Fitness.Availability.UNAVAILABLE)
+                        .anyMatch(group -> 2
+                                        * group.voters().stream()
+                                                .filter(members::isLive)
+                                                .count()
+                                > group.voters().size());
     }
 
     /** What the live nodes say of themselves, such as that a certificate is about to expire. */

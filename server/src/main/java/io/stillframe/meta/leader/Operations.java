@@ -251,6 +251,7 @@ final class Operations {
         Comparator<Integer> readiest = Comparator.<Integer, Boolean>comparing(
                         node -> !members.figures(node).takesLeases())
                 .thenComparing(state.figures().lagging()::contains)
+                .thenComparing(node -> members.figures(node).appetite())
                 .thenComparingInt(node -> directory.holdings(node).leases());
         return new RangeChange.MoveLease(
                 Collections.min(target.stream().filter(state.voters()::contains).toList(), readiest));

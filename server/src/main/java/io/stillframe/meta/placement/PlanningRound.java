@@ -68,14 +68,16 @@ public final class PlanningRound {
                 nodes.stream().filter(id -> topology.node(id).live()).toList();
         replicas =
                 new NodeTally(topology, nodes, id -> held(id).dataReplicas, id -> held(id).replicaLoad, HOT_REPLICAS);
-        leases = new NodeTally(topology, live, id -> held(id).leases, id -> held(id).leaseLoad, HOT_LEASES);
+        List<Integer> leading =
+                live.stream().filter(id -> topology.node(id).leasesKept() > 0).toList();
+        leases = new NodeTally(topology, leading, id -> held(id).leases, id -> held(id).leaseLoad, HOT_LEASES);
         overlaps = new Overlaps(directory, replicas.meanCount());
         emptiestFirst = receiversBy(replicas::count);
         coolestFirst = receiversBy(replicas::load);
         replicaCountMin = emptiestFirst.isEmpty() ? 0 : replicas.count(emptiestFirst.getFirst());
         repairs = new Repairs(topology, copysets, replicas, policy);
         rule = new MoveRule(topology);
-        splitLoadMin = (long) live.stream().mapToLong(leases::load).average().orElse(0) / BUSY_RANGES_PER_NODE;
+        splitLoadMin = (long) leading.stream().mapToLong(leases::load).average().orElse(0) / BUSY_RANGES_PER_NODE;
     }
 
     /**
@@ -335,7 +337,9 @@ public final class PlanningRound {
         boolean newAndIdle =
                 state.figures().measured() && state.unused() && nowNanos - state.settledSinceNanos() < NEW_RANGE_NANOS;
         return leases.count(node) < leasesMax
-                || (newAndIdle && (leasesMax > 0 || topology.node(node).takesReplicas()));
+                || (newAndIdle
+                        && topology.node(node).leasesKept() > 0
+                        && (leasesMax > 0 || topology.node(node).takesReplicas()));
     }
 
     private Holdings held(int node) {

@@ -30,6 +30,8 @@ import io.stillframe.range.apply.Flusher;
 import io.stillframe.range.apply.Parcels;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.copy.Mending;
+import io.stillframe.range.health.HealthExchange;
+import io.stillframe.range.health.Ruling;
 import io.stillframe.range.olddisk.Absences;
 import io.stillframe.range.olddisk.PeerNews;
 import io.stillframe.range.olddisk.Sighting;
@@ -162,6 +164,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
             members.addAll(replica.raft.members().learners());
         }
         shared.services.liveness().retain(members);
+        shared.services.health().forgetLostLeads();
     }
 
     public CompletableFuture<Absences> absences() {
@@ -186,9 +189,17 @@ public final class RangeHost implements Ranges, AutoCloseable {
                 () -> new Sighting(node.id(), shared.diskCheck.witnessed(peer, incarnation)), node.loop());
     }
 
-    /** While this is set, leases that the node refuses are given up without a handover. */
-    public void setTooSlowToHandOver(boolean tooSlow) {
-        node.loop().execute(() -> parts.leaseShedder.setTooSlowToHandOver(tooSlow));
+    public void follow(Ruling ruling) {
+        node.loop().execute(() -> parts.leaseShedder.follow(ruling));
+    }
+
+    public HealthExchange healthExchange() {
+        return shared.services.liveness().healthExchange();
+    }
+
+    /** See {@link Liveness#rangeMates}. */
+    public List<Integer> rangeMates() {
+        return shared.services.liveness().rangeMates();
     }
 
     /** See {@link Liveness#isForsaken}. */

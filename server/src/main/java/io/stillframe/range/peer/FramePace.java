@@ -22,8 +22,12 @@ final class FramePace {
     void onRoundTrip(long nanos) {
         roundTripNanos[nextSample] = nanos;
         nextSample = (nextSample + 1) % roundTripNanos.length;
-        long share = Arrays.stream(roundTripNanos).min().orElseThrow() / FRAMES_PER_ROUND_TRIP;
+        long share = roundTripNanos() / FRAMES_PER_ROUND_TRIP;
         gapNanos = share < GAP_NANOS_MIN ? 0 : Math.min(share, GAP_NANOS_MAX);
+    }
+
+    long roundTripNanos() {
+        return Arrays.stream(roundTripNanos).min().orElseThrow();
     }
 
     /** Whether a frame may go now. If so, the next must wait. */

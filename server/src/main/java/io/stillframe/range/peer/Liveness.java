@@ -3,6 +3,8 @@ package io.stillframe.range.peer;
 import io.stillframe.environment.Environment;
 import io.stillframe.raft.Promises;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.health.HealthExchange;
+import io.stillframe.range.health.Reluctance;
 import io.stillframe.range.olddisk.DiskCheck;
 import io.stillframe.range.olddisk.Heartbeats;
 import io.stillframe.range.peer.PeerMessage.Heartbeat;
@@ -17,7 +19,7 @@ import java.util.Set;
 
 /**
  * Heartbeats between nodes that share a range. They renew {@link Promises}, feed the {@link DiskCheck}, and carry the
- * readings of the {@link TimeExchange}.
+ * readings of the {@link TimeExchange} and the reports of the {@link HealthExchange}.
  *
  * <p>A heartbeat for each group would cost thousands of messages a second on an idle node, so leases rest on these. The
  * answer to a heartbeat promises not to vote against its sender's leaders. The giver counts the promise from when it
@@ -67,6 +69,7 @@ public final class Liveness implements Promises, Heartbeats {
     private final PeerTable peers;
     private final ClusterClock clock;
     private final TimeExchange timeExchange;
+    private final HealthExchange healthExchange;
     private final Listener listener;
     private final long startNanos;
 
@@ -87,6 +90,7 @@ public final class Liveness implements Promises, Heartbeats {
         this.peers = outbox.peers;
         this.clock = clock;
         this.timeExchange = timeExchange;
+        this.healthExchange = new HealthExchange(environment::steadyNanos);
         this.listener = listener;
         this.startNanos = environment.steadyNanos();
         this.lastTickNanos = startNanos;
@@ -137,6 +141,27 @@ public final class Liveness implements Promises, Heartbeats {
 
     public boolean refusesLeases(int node) {
         return peers.get(node).refusesLeases;
+    }
+
+    public Reluctance reluctanceOf(int node) {
+        return peers.get(node).reluctance;
+    }
+
+    @Override
+    public long roundTripNanos(int node) {
+        return peers.get(node).pace.roundTripNanos();
+    }
+
+    public HealthExchange healthExchange() {
+        return healthExchange;
+    }
+
+    /** The nodes that this one shares ranges with. Any thread. */
+    public List<Integer> rangeMates() {
+        return peers.all().stream()
+                .filter(peer -> peer.sharesRanges)
+                .map(peer -> peer.id)
+                .toList();
     }
 
     /** Whether the node has in this time come back from a restart, a freeze or a partition, or begun to stop or drain. */
@@ -269,7 +294,8 @@ public final class Liveness implements Promises, Heartbeats {
     private void answer(PeerFrame frame, Heartbeat heartbeat, long epoch) {
         boolean withheld = frame.logPosition() > 0 && !isOutrun(frame) && mayFormerRunLead(frame);
         long witnessed = withheld ? 0 : diskCheck.witnessed(frame.from(), frame.incarnation());
-        Promise promise = new Promise(frame.incarnation(), heartbeat.sentNanos(), epoch, witnessed);
+        Promise promise = new Promise(
+                frame.incarnation(), heartbeat.sentNanos(), epoch, witnessed, healthExchange.reportFor(frame.from()));
         outbox.sendNow(frame.from(), Lane.HEARTBEAT, timeExchange.withReadings(frame, promise));
     }
 
@@ -288,7 +314,11 @@ public final class Liveness implements Promises, Heartbeats {
         if (diskCheck.isStale() || isOutrun(frame) || promise.incarnation() != outbox.incarnation) {
             return;
         }
-        peer.pace.onRoundTrip(environment.steadyNanos() - promise.sentNanos());
+        long roundTripNanos = environment.steadyNanos() - promise.sentNanos();
+        peer.pace.onRoundTrip(roundTripNanos);
+        peer.reluctance =
+                promise.health() == null ? Reluctance.NONE : promise.health().reluctance();
+        healthExchange.onAnswer(from, roundTripNanos, peer.refusesLeases, promise.health());
         boolean wasVouched = diskCheck.isVouchedBy(from);
         diskCheck.onAnswer(from, frame.incarnation(), promise.witnessed());
         if (!diskCheck.isVouchedBy(from)) {

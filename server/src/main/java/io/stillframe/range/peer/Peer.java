@@ -1,6 +1,7 @@
 package io.stillframe.range.peer;
 
 import io.stillframe.raft.Promises;
+import io.stillframe.range.health.Reluctance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -44,6 +45,7 @@ final class Peer {
     volatile boolean sharesRanges;
     boolean asksForHeartbeats;
     boolean refusesLeases;
+    Reluctance reluctance = Reluctance.NONE;
 
     /** The peer's wall clock minus this node's steady one. Meaningful while a promise to the peer lasts. */
     long wallOffsetNanos;

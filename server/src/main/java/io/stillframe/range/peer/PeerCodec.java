@@ -4,6 +4,7 @@ import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Codec;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.health.HealthReport;
 import io.stillframe.range.peer.PeerMessage.CopyFile;
 import io.stillframe.range.peer.PeerMessage.CopyOffer;
 import io.stillframe.range.peer.PeerMessage.CopyPart;
@@ -47,6 +48,8 @@ public final class PeerCodec {
         for (PeerMessage message : frame.messages()) {
             if (message instanceof PromiseAnswer answer) {
                 out.writeLong(answer.latest());
+            } else if (message instanceof Promise promise && promise.health() != null) {
+                promise.health().write(out);
             }
         }
     }
@@ -63,17 +66,25 @@ public final class PeerCodec {
                 in.readList(PeerCodec::readMessage),
                 in.readList(ByteReader::readVarint));
         for (PeerMessage message : frame.messages()) {
-            if (message instanceof PromiseAnswer) {
+            if (message instanceof PromiseAnswer || message instanceof Promise) {
                 return frame.with(frame.messages().stream()
-                        .map(each -> withBound(each, frame, in))
+                        .map(each -> withRest(each, frame, in))
                         .toList());
             }
         }
         return frame;
     }
 
-    /** An answer's upper bound follows the frame, where 0.7.1 does not look. That release tells only its lower bound. */
-    private static PeerMessage withBound(PeerMessage message, PeerFrame frame, ByteReader rest) {
+    /** A health report, and an answer's upper bound, follow the frame, where 0.7.1 does not look. That release tells only its lower bound. */
+    private static PeerMessage withRest(PeerMessage message, PeerFrame frame, ByteReader rest) {
+        if (message instanceof Promise promise && rest.hasMore()) {
+            return new Promise(
+                    promise.incarnation(),
+                    promise.sentNanos(),
+                    promise.epoch(),
+                    promise.witnessed(),
+                    HealthReport.read(rest));
+        }
         return message instanceof PromiseAnswer(long incarnation, long round, long epoch, long _)
                 ? new PromiseAnswer(incarnation, round, epoch, rest.hasMore() ? rest.readLong() : frame.clock())
                 : message;
@@ -107,7 +118,7 @@ public final class PeerCodec {
         return switch (in.readByte()) {
             case 1 -> readForRange(in, in.readVarint());
             case 2 -> new Heartbeat(in.readLong(), in.readLong(), in.readBoolean(), in.readBoolean());
-            case 3 -> new Promise(in.readLong(), in.readLong(), in.readLong(), in.readVarint());
+            case 3 -> new Promise(in.readLong(), in.readLong(), in.readLong(), in.readVarint(), null);
             case 10 -> new TimeQuery(in.readLong());
             case 11 -> new TimeAnswer(in.readLong(), in.readLong(), ReadingsCodec.read(in));
             case 12 -> new PromiseQuery(in.readVarint());

@@ -5,6 +5,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.clock.Readings;
+import io.stillframe.range.health.HealthReport;
 import io.stillframe.storage.run.CopiedSlice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,14 @@ public sealed interface PeerMessage {
      * Answers a heartbeat, whose sender and time it echoes.
      *
      * @param witnessed the furthest that the heartbeat's sender is known to have written its log
+     * @param health null from a node of 0.7.1
      */
-    record Promise(long incarnation, long sentNanos, long epoch, long witnessed) implements PeerMessage {}
+    record Promise(
+            long incarnation,
+            long sentNanos,
+            long epoch,
+            long witnessed,
+            @Nullable HealthReport health) implements PeerMessage {}
 
     /** Confirms leases for reads, and the time for writes. It travels alone. */
     sealed interface OfConfirmation extends PeerMessage {}

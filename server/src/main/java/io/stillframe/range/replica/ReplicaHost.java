@@ -17,6 +17,9 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public void onLeadershipChanged() {
+        if (replica.raft.leadership() != null) {
+            services.shared().health().onLeading(replica.id);
+        }
         replica.onLeadershipChanged();
     }
 
@@ -63,6 +66,13 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
     @Override
     public boolean wantsToLead() {
         return !services.shared().health().refusesLeases() && !replica.trust().isUnfit() && !replica.isStranded();
+    }
+
+    @Override
+    public boolean prefersAnotherLeader() {
+        NodeServices shared = services.shared();
+        return replica.raft.members().voters().stream()
+                .anyMatch(voter -> shared.health().yieldsTo(voter, shared.liveness()));
     }
 
     @Override

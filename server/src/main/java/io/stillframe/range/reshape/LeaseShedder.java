@@ -1,20 +1,23 @@
 package io.stillframe.range.reshape;
 
 import io.stillframe.environment.Knob;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Leadership;
+import io.stillframe.range.health.Reluctance;
+import io.stillframe.range.health.Ruling;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.NodeHealth;
 import io.stillframe.range.replica.Replica;
-import io.stillframe.range.replica.ReplicaTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
-/** Gives this node's leases away for as long as it refuses them. */
+/** Gives this node's leases away for as long as it refuses them, or other voters are better placed. */
 public final class LeaseShedder {
     /** A few at a time, so that each range's pause is one quick election and not a wait behind thousands. */
     private static final Knob HANDOVERS_PER_TICK = Knob.limit("handovers at once", 200);
@@ -34,17 +37,18 @@ public final class LeaseShedder {
     private static final Knob WARM_UP = Knob.time("warm-up of an heir", Duration.ofSeconds(15), Duration.ofMillis(10));
 
     private final LocalNode node;
-    private final ReplicaTable replicas;
+
     private final Liveness liveness;
     private final NodeHealth health;
     private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
     private IntPredicate hasFullDisk = _ -> false;
     private long refusingSinceNanos;
+    private long reluctantSinceNanos;
     private boolean tooSlowToHandOver;
 
-    public LeaseShedder(LocalNode node, ReplicaTable replicas, Liveness liveness, NodeHealth health) {
+    public LeaseShedder(LocalNode node, Liveness liveness, NodeHealth health) {
         this.node = node;
-        this.replicas = replicas;
+
         this.liveness = liveness;
         this.health = health;
     }
@@ -57,8 +61,13 @@ public final class LeaseShedder {
         tick();
     }
 
-    public void setTooSlowToHandOver(boolean tooSlow) {
-        tooSlowToHandOver = tooSlow;
+    /** A refusal comes by {@link #setRefusing}, since it has other reasons too. */
+    public void follow(Ruling ruling) {
+        tooSlowToHandOver = ruling.grade() == Ruling.Grade.FAILING;
+        if (ruling.reluctance() != health.reluctance()) {
+            health.setReluctance(ruling.reluctance());
+            reluctantSinceNanos = node.loop().nanoTime();
+        }
     }
 
     public void watchFullDisks(IntPredicate isFull) {
@@ -66,6 +75,9 @@ public final class LeaseShedder {
     }
 
     public void tick() {
+        if (!health.refusesLeases() && health.reluctance() != Reluctance.NONE) {
+            yieldLeases();
+        }
         if (!health.refusesLeases() || (shed() == 0 && node.loop().nanoTime() - refusingSinceNanos > NOTICE_NANOS)) {
             waiting.forEach(done -> done.complete(null));
             waiting.clear();
@@ -75,7 +87,7 @@ public final class LeaseShedder {
     /** Returns how many handovers are under way. */
     private int shed() {
         int underWay = 0;
-        for (Replica replica : replicas.all()) {
+        for (Replica replica : health.leaders()) {
             Leadership leadership = replica.raft.leadership();
             if (leadership != null && tooSlowToHandOver && othersCanElect(replica)) {
                 replica.raft.standAside(LINK_REOPENED);
@@ -86,6 +98,28 @@ public final class LeaseShedder {
             }
         }
         return underWay;
+    }
+
+    /** A lease that was handed to this node although that was known to be reluctant stays, as an operator may want it to. */
+    private void yieldLeases() {
+        boolean isNews = node.loop().nanoTime() - reluctantSinceNanos < Liveness.PROMISE.toNanos();
+        int underWay = 0;
+        for (Replica replica : health.leaders()) {
+            Leadership leadership = replica.raft.leadership();
+            if (leadership != null
+                    && underWay < node.valueOf(HANDOVERS_PER_TICK)
+                    && (isNews || replica.raft.imposedBy() == RangeDescriptor.NO_NODE)
+                    && handOverTo(replica, leadership, this::isReadyToLeadInstead, false)) {
+                underWay++;
+            }
+        }
+    }
+
+    /** While only its zone speaks against this node, balancing brings a node that has just returned in by steps. */
+    private boolean isReadyToLeadInstead(int voter) {
+        return health.yieldsTo(voter, liveness)
+                && (health.reluctance() == Reluctance.DISTANT
+                        || !liveness.hasComeOrGoneWithin(voter, node.durationOf(WARM_UP)));
     }
 
     /** They need not be caught up, and may lag because of this very leader. Some of a majority has all that is committed. */
@@ -134,6 +168,12 @@ public final class LeaseShedder {
     }
 
     private boolean handOverTo(Replica replica, Leadership leadership, Predicate<Integer> eligible) {
+        return handOverTo(
+                replica, leadership, eligible, leadership.failedHandovers() >= TRIALS_MAX || replica.isStalled());
+    }
+
+    private boolean handOverTo(
+            Replica replica, Leadership leadership, Predicate<Integer> eligible, boolean regardless) {
         if (replica.changer() == null && !replica.isStalled()) {
             return true;
         }
@@ -141,16 +181,21 @@ public final class LeaseShedder {
                 .filter(voter -> voter != node.id() && eligible.test(voter))
                 .filter(leadership::isCaughtUp)
                 .toList();
-        List<Integer> warm = fit.stream()
+        Reluctance least = fit.stream()
+                .map(liveness::reluctanceOf)
+                .min(Comparator.naturalOrder())
+                .orElse(Reluctance.NONE);
+        List<Integer> keenest = fit.stream()
+                .filter(voter -> liveness.reluctanceOf(voter) == least)
+                .toList();
+        List<Integer> warm = keenest.stream()
                 .filter(voter -> !liveness.hasComeOrGoneWithin(voter, node.durationOf(WARM_UP)))
                 .toList();
-        List<Integer> heirs = warm.isEmpty() ? fit : warm;
+        List<Integer> heirs = warm.isEmpty() ? keenest : warm;
         if (heirs.isEmpty()) {
             return false;
         }
         int heir = heirs.get(node.random().nextInt(heirs.size()));
-        return (leadership.failedHandovers() < TRIALS_MAX && !replica.isStalled())
-                ? leadership.handOver(heir)
-                : leadership.handOverRegardless(heir);
+        return regardless ? leadership.handOverRegardless(heir) : leadership.handOver(heir);
     }
 }

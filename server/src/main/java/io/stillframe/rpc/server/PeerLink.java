@@ -24,11 +24,13 @@ final class PeerLink {
     private static final int HELLO_TICKS = 100;
     private static final int IDLE_TICKS = 600;
     private static final int REFUSED_TICKS = 10;
+    private static final int PACKET_BYTES = 1400;
 
     private final String address;
     private final Consumer<Boolean> onGreeting;
     private final Connection connection;
     private final AtomicInteger bytesSinceTick = new AtomicInteger();
+    private final AtomicInteger uncountedPackets = new AtomicInteger();
     private volatile boolean warnedOfSize;
 
     // The rest belongs to the loop.
@@ -38,6 +40,7 @@ final class PeerLink {
     private boolean closed;
     private int idleTicks;
     private int ticksBeforeRetry;
+    private long countedResent;
 
     /** {@code onGreeting} hears whether the peer has accepted the link. */
     PeerLink(Network network, Loop loop, String address, Hello hello, Consumer<Boolean> onGreeting) {
@@ -50,6 +53,7 @@ final class PeerLink {
     void send(byte[] frame) {
         if (connection.send(frame)) {
             bytesSinceTick.addAndGet(frame.length);
+            uncountedPackets.addAndGet(1 + frame.length / PACKET_BYTES);
         } else if (frame.length > Limits.FRAME_BYTES_MAX && !warnedOfSize) {
             // Any other frame that is lost gets through when it is sent again.
             warnedOfSize = true;
@@ -77,6 +81,13 @@ final class PeerLink {
             return false;
         }
         return true;
+    }
+
+    /** Tells about how many packets have been sent since the last call, and how many of them again. */
+    void countPackets(int node, PeerLinks.PacketCounter counter) {
+        long resent = Math.max(countedResent, connection.resentPackets());
+        counter.add(node, uncountedPackets.getAndSet(0), resent - countedResent);
+        countedResent = resent;
     }
 
     /** Whether the peer greeted, and then stopped answering. */

@@ -28,6 +28,11 @@ public final class PeerLinks implements AutoCloseable {
     private final Loop.Timer ticker;
     private volatile boolean closed;
 
+    /** Hears what has been sent to a node. */
+    public interface PacketCounter {
+        void add(int node, long sent, long resent);
+    }
+
     private record Target(int node, int lane) {}
 
     private record Dialled(String address, PeerLink link) {}
@@ -53,6 +58,11 @@ public final class PeerLinks implements AutoCloseable {
     /** Whether the node, when it last answered, refused the link. Any thread may ask. */
     public boolean isRefusedBy(int node) {
         return !accepted.getOrDefault(node, true);
+    }
+
+    /** Tells the counter, on the links' loop, of the packets since the last call. Any thread may call this. */
+    public void countPackets(PacketCounter counter) {
+        loop.execute(() -> links.forEach((target, dialled) -> dialled.link.countPackets(target.node, counter)));
     }
 
     /** The nodes to which a link has stalled since the last call. Any thread may ask. */

@@ -38,6 +38,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,13 +62,16 @@ public final class RpcServer implements AutoCloseable {
     /** Decodes large requests, and encodes their answers. */
     final Executor largeRequests;
 
-    /** Reads the connections that bring cargo, so that no client's request waits behind it. */
+    /** Reads the connections that bring cargo, so that no client's request waits behind it, and those of relays. */
     final Loop cargoLoop;
 
     volatile Function<Key, @Nullable Route> routes = _ -> null;
     volatile Trace.Listener answers = (_, _, _, _) -> {};
 
-    private final ServerNetwork network;
+    volatile IntFunction<@Nullable String> addresses = _ -> null;
+
+    final ServerNetwork network;
+    private final ClientReach clientReach = new ClientReach();
     private final Directives directives;
     private final Map<String, CallHandler> callHandlers = new ConcurrentHashMap<>();
     private volatile BiConsumer<Request, Consumer<Response>> requestHandler =
@@ -196,6 +200,15 @@ public final class RpcServer implements AutoCloseable {
     /** For one thread to call every {@link #REVIEW_PERIOD}. While the node stays behind, it then admits fewer writes. */
     public void reviewBacklogs() {
         backlogs.review();
+    }
+
+    /** Says where the nodes are to which callers may be relayed. The finder gives null for any other. */
+    public void relayTo(IntFunction<@Nullable String> finder) {
+        addresses = finder;
+    }
+
+    public ClientReach clientReach() {
+        return clientReach;
     }
 
     public Bans bans() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.access.Pass;
 import io.stillframe.environment.CargoBuffers;
+import io.stillframe.net.Bearer;
 import io.stillframe.net.Connection;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Network;
@@ -44,19 +45,26 @@ final class ServerConnection implements Network.Receiver {
         GREETING,
         REQUESTS,
         PEER_FRAMES,
+        /** Its frames are for another node. */
+        RELAYING,
         CLOSED
     }
 
     private final RpcServer server;
     private final Connection connection;
-    private final Pass pass;
+
     private final Supplier<CompletableFuture<Long>> clock;
     private final long lostBeforeNanos;
     private final BiConsumer<Request, Consumer<Response>> ranges;
     private final Backlogs.Parts backlogs;
     private final Responder ownLoop = new Responder();
     private volatile Phase phase = Phase.GREETING;
+    private volatile Pass pass;
     private boolean counted;
+    private boolean isRelayed;
+    private @Nullable Hello hello;
+    private @Nullable Relay relay;
+    private ClientReach.@Nullable Client client;
     private int callerNode = RangeDescriptor.NO_NODE;
 
     ServerConnection(RpcServer server, Connection connection) {
@@ -71,7 +79,7 @@ final class ServerConnection implements Network.Receiver {
 
     @Override
     public void onFrame(byte[] frame) {
-        if (frame.length == 0 && phase != Phase.GREETING) {
+        if (frame.length == 0 && phase != Phase.GREETING && phase != Phase.RELAYING) {
             connection.send(Frames.PING);
             return;
         }
@@ -79,6 +87,7 @@ final class ServerConnection implements Network.Receiver {
             switch (phase) {
                 case GREETING -> greet(Hello.read(frame));
                 case REQUESTS -> onRequestOrCall(frame);
+                case RELAYING -> requireNonNull(relay).pass(frame);
                 case PEER_FRAMES -> {
                     if (server.bans().admitsFrameOf(callerNode)) {
                         server.receive(connection, frame);
@@ -102,6 +111,7 @@ final class ServerConnection implements Network.Receiver {
                     FrameKind.read(in);
                     respondOrClose(in.readVarint(), NO_ROOM_TO_RECEIVE);
                 }
+                case RELAYING -> requireNonNull(relay).close();
                 case PEER_FRAMES, CLOSED -> {}
             }
         } catch (StillframeException e) {
@@ -135,7 +145,7 @@ final class ServerConnection implements Network.Receiver {
     /** The caller's pings queue behind its frame, so it would otherwise take this node for dead. */
     @Override
     public void onSlowFrame() {
-        if (phase == Phase.REQUESTS || phase == Phase.PEER_FRAMES) {
+        if (phase != Phase.GREETING && phase != Phase.CLOSED) {
             connection.send(Frames.PING);
         }
     }
@@ -143,6 +153,13 @@ final class ServerConnection implements Network.Receiver {
     @Override
     public void onClosed(String reason) {
         phase = Phase.CLOSED;
+        if (client != null) {
+            client.onClosed();
+        }
+        if (relay != null) {
+            relay.close();
+            server.clients.remove();
+        }
         if (counted) {
             counted = false;
             server.clients.remove();
@@ -170,6 +187,11 @@ final class ServerConnection implements Network.Receiver {
                 return;
             }
         }
+        hello = caller;
+        if (caller.application()) {
+            client = server.clientReach().new Client();
+            client.onHeard();
+        }
         callerNode = caller.nodeId();
         phase = caller.opensLink() ? Phase.PEER_FRAMES : Phase.REQUESTS;
         connection.send(own.toFrame());
@@ -191,7 +213,35 @@ final class ServerConnection implements Network.Receiver {
         connection.close();
     }
 
+    /** Its second connection takes a client's place too. */
+    private void startRelay(int node) {
+        String address = isRelayed || node == server.self.nodeId() ? null : server.addresses.apply(node);
+        if (address == null || pass.isVoid() || !server.clients.tryAdd(pass.role())) {
+            refuse("the node cannot relay to node " + node);
+            return;
+        }
+        phase = Phase.RELAYING;
+        relay = new Relay(
+                connection, requireNonNull(hello), backlogs.largeRequests, server.network, address, server.cargoLoop);
+    }
+
+    /** Only a node may speak for another. The caller's own frames come after this one, and cannot repeat it. */
+    private void actFor(Bearer bearer, String address) {
+        pass.requireRole(Role.NODE, "Relay");
+        if (isRelayed) {
+            throw ByteReader.malformed("a connection is relayed twice");
+        }
+        isRelayed = true;
+        pass = server.guard.passFor(bearer, address);
+        if (client != null) {
+            client.onRelayed();
+        }
+    }
+
     private void onRequestOrCall(byte[] frame) {
+        if (client != null) {
+            client.onHeard();
+        }
         ByteReader in = new ByteReader(frame);
         long cost = Backlogs.footprint(frame);
         switch (FrameKind.read(in)) {
@@ -204,6 +254,8 @@ final class ServerConnection implements Network.Receiver {
                 }
             }
             case CALL -> onCall(in, ByteReader::readRest, cost, () -> {});
+            case RELAY -> startRelay(in.readInt());
+            case RELAYED -> actFor(Relay.readBearer(in), in.readString());
             default -> throw ByteReader.malformed("a frame is neither a request nor a call");
         }
     }

@@ -88,7 +88,7 @@ final class StandIn implements Self {
         this.digests = digests;
         random = environment.newRandom();
         caller = new RpcCaller(environment, loop, this);
-        link = new LeaderLink(asCluster(), roster, () -> null, random);
+        link = new LeaderLink(asCluster(), caller, roster, () -> null, random);
         news = new RangeNews(nodeId(), random.nextLong());
         briefings = new Briefings(asCluster(), roster, link, news);
         dueNanos = loop.nanoTime();
@@ -196,6 +196,7 @@ final class StandIn implements Self {
                 Release.CURRENT,
                 List.of(),
                 ApplyDelays.NONE,
+                null,
                 null,
                 null);
         Internal.Condition condition =

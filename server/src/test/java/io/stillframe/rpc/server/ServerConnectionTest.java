@@ -115,6 +115,38 @@ class ServerConnectionTest implements AutoCloseable {
     }
 
     @Example
+    void onlyANodeSaysWhoItsCallerIsAndOnlyOnce() {
+        Hello client = Hello.of(Self.CLIENT, 0);
+        Wire reader = new Wire(Role.READ).greet(client);
+        reader.deliver(relayedFor(Role.NODE));
+        assertThat(reader.closed).isTrue();
+
+        Wire relay = new Wire(Role.NODE).greet(client);
+        relay.deliver(relayedFor(Role.READ));
+        assertThat(relay.refusalOf(new Request.Scan(Span.ALL, Request.LATEST, 1, 7)))
+                .isEqualTo(ErrorCode.NOPERM);
+        assertThat(server.clientReach().relayedPercent()).isEqualTo(100);
+        relay.deliver(relayedFor(Role.NODE));
+        assertThat(relay.closed).isTrue();
+    }
+
+    @Example
+    void aCallerIsRelayedOnlyToAMember() {
+        Wire caller = new Wire(Role.READ).greet(Hello.of(Self.CLIENT, 0));
+        caller.deliver(FrameKind.RELAY.start(8).writeVarint(2).toBytes());
+        assertThatThrownBy(() -> Hello.read(caller.answers.getLast())).hasMessageContaining("cannot relay to node 2");
+    }
+
+    private static byte[] relayedFor(Role role) {
+        return FrameKind.RELAYED
+                .start(64)
+                .writeBoolean(false)
+                .writeByte(role.ordinal())
+                .writeString("client:1")
+                .toBytes();
+    }
+
+    @Example
     void clientsBeyondTheLimitAreRefusedReadersFirstAndNodesNever() {
         Hello client = Hello.of(Self.CLIENT, 0);
         int max = server.clients.max();

@@ -1,0 +1,84 @@
+package io.stillframe.node;
+
+import io.stillframe.environment.Feature;
+import io.stillframe.meta.agent.Agent;
+import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.Call;
+import io.stillframe.range.health.PeerHealth;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes of 0.7.1 read no health reports, and ask by calls. This answers them, so that a bad one still gives its leases away
+ * during an upgrade. It lives on the control loop.
+ */
+final class OlderPeers {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    private static final long FULL_DISK_NANOS = Duration.ofSeconds(2).toNanos();
+    /** Outlasts a few questions to go-betweens that cannot reach this node either. */
+    private static final long QUESTION_NANOS = Duration.ofSeconds(4).toNanos();
+
+    record AskShortage() implements Call<Shortage> {}
+
+    record Shortage(long delayNanos, boolean refusesLeases) {}
+
+    /** Any other node passes it on to the one that it names. */
+    record AskMissedPeers(int node, @Nullable Integer asker) implements Call<MissedPeers> {}
+
+    record MissedPeers(List<Integer> nodes) {}
+
+    record NoteFullDisk(int node) implements Call<Call.Ok> {}
+
+    private final Agent agent;
+    private final Map<Integer, Long> askedNanos = new TreeMap<>();
+    private final Map<Integer, Long> fullNanos = new TreeMap<>();
+
+    /** {@code brokenLinks} gives the peers for whose sake this node gives its leases away. */
+    OlderPeers(Agent agent, Pulse pulse, Supplier<List<Integer>> brokenLinks) {
+        this.agent = agent;
+        agent.handle(
+                AskShortage.class,
+                Role.NODE,
+                _ -> CompletableFuture.completedFuture(
+                        new Shortage(1_000 * pulse.delay().worst(), agent.refusesLeases())));
+        agent.handle(AskMissedPeers.class, Role.NODE, call -> {
+            if (call.node() != agent.nodeId()) {
+                return agent.call(call.node(), call, TIMEOUT);
+            }
+            if (call.asker() != null) {
+                askedNanos.put(call.asker(), agent.loop().nanoTime());
+            }
+            return CompletableFuture.completedFuture(new MissedPeers(brokenLinks.get()));
+        });
+        agent.handle(NoteFullDisk.class, Role.NODE, call -> {
+            fullNanos.put(call.node(), agent.loop().nanoTime());
+            return CompletableFuture.completedFuture(new Call.Ok());
+        });
+    }
+
+    /** Those that miss this node, and have reached it through another. */
+    Set<Integer> askedThroughOthers() {
+        return within(askedNanos, QUESTION_NANOS);
+    }
+
+    Set<Integer> withFullDisks() {
+        return within(fullNanos, FULL_DISK_NANOS);
+    }
+
+    void tellOfFullDisk(List<PeerHealth> peers) {
+        peers.stream()
+                .filter(peer -> peer.report() == null && !agent.has(Feature.LEAD_ZONES))
+                .forEach(peer -> agent.call(peer.node(), new NoteFullDisk(agent.nodeId()), TIMEOUT));
+    }
+
+    private Set<Integer> within(Map<Integer, Long> heardNanos, long ageNanosMax) {
+        heardNanos.values().removeIf(nanos -> agent.loop().nanoTime() - nanos > ageNanosMax);
+        return heardNanos.keySet();
+    }
+}
