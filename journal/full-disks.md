@@ -36,7 +36,7 @@ The ballast is allocated with `FALLOC_FL_KEEP_SIZE`: it takes no time to make, a
 ## Refusing at once
 
 A full leader answered `UNAVAILABLE`, which a client retries for 20 s. That is right while the lease is about to move,
-and useless when a majority is full. So full nodes tell their peers (now in their health reports), and a leader with a full majority gives
+and useless when a majority is full. So full nodes tell their peers (`FullPeers`), and a leader with a full majority gives
 a refusal that ends the call. It is `UNAVAILABLE` on the wire with one more byte, which older clients do not read.
 
 ## A finished backup's hold

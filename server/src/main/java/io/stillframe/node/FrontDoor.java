@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class FrontDoor implements Trace.Listener {
     private final int nodeId;
     private final Ranges ranges;
-    private final HealthWatch health;
+    private final FullPeers fullPeers;
     private final LongSupplier nanoTime;
     private final Governor governor;
     private final RequestWatcher watcher;
@@ -37,10 +37,10 @@ final class FrontDoor implements Trace.Listener {
     private volatile DiskUse disk = DiskUse.UNKNOWN;
     private volatile long writeP99Micros;
 
-    FrontDoor(int nodeId, Ranges ranges, HealthWatch health, Loop loop, Governor governor, RequestWatcher watcher) {
+    FrontDoor(int nodeId, Ranges ranges, FullPeers fullPeers, Loop loop, Governor governor, RequestWatcher watcher) {
         this.nodeId = nodeId;
         this.ranges = ranges;
-        this.health = health;
+        this.fullPeers = fullPeers;
         this.nanoTime = loop::nanoTime;
         this.governor = governor;
         this.watcher = watcher;
@@ -48,7 +48,7 @@ final class FrontDoor implements Trace.Listener {
 
     /** Any thread may call this. */
     void serve(Request request, Consumer<Response> reply) {
-        Response refusal = disk.full() || !health.fullPeers().isEmpty() ? refusalForSpace(request) : null;
+        Response refusal = disk.full() || !fullPeers.isEmpty() ? refusalForSpace(request) : null;
         if (refusal != null) {
             reply.accept(refusal);
             return;
@@ -102,7 +102,7 @@ final class FrontDoor implements Trace.Listener {
 
     /** Any thread. */
     boolean hasFullDisk(int node) {
-        return node == nodeId ? disk.full() : health.fullPeers().contains(node);
+        return node == nodeId ? disk.full() : fullPeers.contains(node);
     }
 
     void setDisk(DiskUse use) {

@@ -6,7 +6,6 @@ import io.stillframe.meta.Setting;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.range.health.HealthEvidence;
 import io.stillframe.range.health.HealthExchange;
-import io.stillframe.range.health.HealthReport;
 import io.stillframe.range.health.LeadJudge;
 import io.stillframe.range.health.PeerHealth;
 import io.stillframe.range.health.Ruling;
@@ -17,8 +16,6 @@ import io.stillframe.runtime.Loop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +31,7 @@ final class HealthWatch implements AutoCloseable {
     private final Agent agent;
     private final Replicas replicas;
     private final ClientReach clients;
-    private final BooleanSupplier diskIsFull;
+
     private final HealthExchange exchange;
     private final LeadJudge judge;
     private final Pulse pulse;
@@ -43,19 +40,12 @@ final class HealthWatch implements AutoCloseable {
     private final Loop.Timer timer;
     private final int[] relayedPercents = new int[REVIEWS_OF_CLIENTS];
     private int nextReview;
-    private volatile Set<Integer> fullPeers = Set.of();
 
-    HealthWatch(
-            Agent agent,
-            Replicas replicas,
-            Loop idleLoop,
-            Supplier<RpcCaller> newCaller,
-            ClientReach clients,
-            BooleanSupplier diskIsFull) {
+    HealthWatch(Agent agent, Replicas replicas, Loop idleLoop, Supplier<RpcCaller> newCaller, ClientReach clients) {
         this.agent = agent;
         this.replicas = replicas;
         this.clients = clients;
-        this.diskIsFull = diskIsFull;
+
         exchange = replicas.ranges().healthExchange();
         judge = new LeadJudge(agent.nodeId());
         pulse = new Pulse(idleLoop);
@@ -63,11 +53,6 @@ final class HealthWatch implements AutoCloseable {
         olderPeers = new OlderPeers(agent, pulse, judge::brokenLinks);
         agent.reportWarnings(() -> explain(judge.ruling()));
         timer = agent.loop().repeat(LeadJudge.PERIOD, this::review);
-    }
-
-    /** The peers whose disks are full. Any thread may ask. */
-    Set<Integer> fullPeers() {
-        return fullPeers;
     }
 
     @Override
@@ -80,7 +65,6 @@ final class HealthWatch implements AutoCloseable {
         List<PeerHealth> peers = exchange.survey();
         replicas.links().countPackets(exchange::onPackets);
         probes.review(peers.stream().map(PeerHealth::node).toList(), replicas.links()::takeStalled);
-        reviewDisks(peers);
         Ruling before = judge.ruling();
         judge.review(gather(peers), agent.loop().nanoTime());
         exchange.publish(judge.report());
@@ -102,20 +86,6 @@ final class HealthWatch implements AutoCloseable {
                 : List.of("gives its leases away, since it " + String.join(", and ", ruling.reasons()));
     }
 
-    private void reviewDisks(List<PeerHealth> peers) {
-        Set<Integer> full = new TreeSet<>(olderPeers.withFullDisks());
-        for (PeerHealth peer : peers) {
-            HealthReport report = peer.report();
-            if (report != null && report.fullDisk()) {
-                full.add(peer.node());
-            }
-        }
-        fullPeers = full;
-        if (diskIsFull.getAsBoolean()) {
-            olderPeers.tellOfFullDisk(peers);
-        }
-    }
-
     private HealthEvidence gather(List<PeerHealth> peers) {
         relayedPercents[nextReview] = clients.relayedPercent();
         nextReview = (nextReview + 1) % REVIEWS_OF_CLIENTS;
@@ -135,7 +105,6 @@ final class HealthWatch implements AutoCloseable {
                 olderPeers.askedThroughOthers(),
                 pulse.delay(),
                 new SymptomFigure(relayed[0], relayed[REVIEWS_OF_CLIENTS - 1]),
-                diskIsFull.getAsBoolean(),
                 own == null ? unnamed : HealthEvidence.Zone.LEADS,
                 leading.stream()
                         .filter(member -> own != null

@@ -1,10 +1,8 @@
 package io.stillframe.node;
 
-import io.stillframe.environment.Feature;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
-import io.stillframe.range.health.PeerHealth;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class OlderPeers {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
-    private static final long FULL_DISK_NANOS = Duration.ofSeconds(2).toNanos();
     /** Outlasts a few questions to go-betweens that cannot reach this node either. */
     private static final long QUESTION_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -33,11 +30,8 @@ final class OlderPeers {
 
     record MissedPeers(List<Integer> nodes) {}
 
-    record NoteFullDisk(int node) implements Call<Call.Ok> {}
-
     private final Agent agent;
     private final Map<Integer, Long> askedNanos = new TreeMap<>();
-    private final Map<Integer, Long> fullNanos = new TreeMap<>();
 
     /** {@code brokenLinks} gives the peers for whose sake this node gives its leases away. */
     OlderPeers(Agent agent, Pulse pulse, Supplier<List<Integer>> brokenLinks) {
@@ -56,29 +50,11 @@ final class OlderPeers {
             }
             return CompletableFuture.completedFuture(new MissedPeers(brokenLinks.get()));
         });
-        agent.handle(NoteFullDisk.class, Role.NODE, call -> {
-            fullNanos.put(call.node(), agent.loop().nanoTime());
-            return CompletableFuture.completedFuture(new Call.Ok());
-        });
     }
 
     /** Those that miss this node, and have reached it through another. */
     Set<Integer> askedThroughOthers() {
-        return within(askedNanos, QUESTION_NANOS);
-    }
-
-    Set<Integer> withFullDisks() {
-        return within(fullNanos, FULL_DISK_NANOS);
-    }
-
-    void tellOfFullDisk(List<PeerHealth> peers) {
-        peers.stream()
-                .filter(peer -> peer.report() == null && !agent.has(Feature.LEAD_ZONES))
-                .forEach(peer -> agent.call(peer.node(), new NoteFullDisk(agent.nodeId()), TIMEOUT));
-    }
-
-    private Set<Integer> within(Map<Integer, Long> heardNanos, long ageNanosMax) {
-        heardNanos.values().removeIf(nanos -> agent.loop().nanoTime() - nanos > ageNanosMax);
-        return heardNanos.keySet();
+        askedNanos.values().removeIf(nanos -> agent.loop().nanoTime() - nanos > QUESTION_NANOS);
+        return askedNanos.keySet();
     }
 }

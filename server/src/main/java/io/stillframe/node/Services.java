@@ -53,6 +53,7 @@ final class Services implements AgentConfig.Host {
     private final ReplicaAudit audit;
     private final SilentPeers silentPeers;
     private final HealthWatch health;
+    private final FullPeers fullPeers;
     private final FrontDoor frontDoor;
     private boolean checkingDisk;
     private boolean doubtsNewRanges = true;
@@ -126,10 +127,10 @@ final class Services implements AgentConfig.Host {
                 replicas,
                 environment.newLoop("pulse"),
                 () -> new RpcCaller(environment, loop, self),
-                server.clientReach(),
-                () -> diskUse().full());
+                server.clientReach());
+        fullPeers = new FullPeers(agent, ranges);
         server.relayTo(replicas.roster()::addressOf);
-        frontDoor = new FrontDoor(identity.nodeId(), ranges, health, loop, governor, watcher);
+        frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, watcher);
         ranges.watchFullDisks(frontDoor::hasFullDisk);
         replicas.courier().serveHereWith(frontDoor::serveStep);
         server.tellTimeWith(() -> CompletableFuture.allOf().thenComposeAsync(_ -> present(), loop));
@@ -334,6 +335,7 @@ final class Services implements AgentConfig.Host {
         DiskUse use = replicas.ranges().hasLackedRoom() ? measured.filled() : measured;
         frontDoor.setDisk(use.withoutDebt());
         replicas.ranges().setDiskSpace(measured.spareBytes(), use.full());
+        fullPeers.tick(use.full());
 
         replicas.store().setDiskSpace(measured.spareBytes(), use.nearlyFull());
     }

@@ -20,7 +20,7 @@ public record HealthEvidence(
         Set<Integer> askedThroughOthers,
         SymptomFigure cpuDelay,
         SymptomFigure relayedClients,
-        boolean fullDisk,
+
         Zone zone,
         Set<Integer> zoneMates) {
 

@@ -17,19 +17,18 @@ import java.util.List;
 public record HealthReport(
         Reluctance reluctance,
         boolean suspect,
-        boolean fullDisk,
+
         List<Long> figures,
         List<Integer> near,
         List<Integer> far,
         List<Integer> isolated,
         long resentPerMillion) {
     static final HealthReport BLANK =
-            new HealthReport(Reluctance.NONE, false, false, List.of(), List.of(), List.of(), List.of(), 0);
+            new HealthReport(Reluctance.NONE, false, List.of(), List.of(), List.of(), List.of(), 0);
 
     public static HealthReport read(ByteReader in) {
         return new HealthReport(
                 in.readEnum(Reluctance.values()),
-                in.readBoolean(),
                 in.readBoolean(),
                 in.readList(ByteReader::readVarint),
                 in.readList(ByteReader::readInt),
@@ -39,7 +38,7 @@ public record HealthReport(
     }
 
     public void write(ByteWriter out) {
-        out.writeByte(reluctance.ordinal()).writeBoolean(suspect).writeBoolean(fullDisk);
+        out.writeByte(reluctance.ordinal()).writeBoolean(suspect);
         out.writeList(figures, ByteWriter::writeVarint);
         List.of(near, far, isolated).forEach(nodes -> out.writeList(nodes, (to, node) -> to.writeVarint(node)));
         out.writeVarint(resentPerMillion);
@@ -50,6 +49,6 @@ public record HealthReport(
     }
 
     HealthReport withResent(long perMillion) {
-        return new HealthReport(reluctance, suspect, fullDisk, figures, near, far, isolated, perMillion);
+        return new HealthReport(reluctance, suspect, figures, near, far, isolated, perMillion);
     }
 }

@@ -185,6 +185,6 @@ public final class LeadJudge {
                 isolated.add(peer.node());
             }
         }
-        return new HealthReport(ruling.reluctance(), suspect, evidence.fullDisk(), figures, near, far, isolated, 0);
+        return new HealthReport(ruling.reluctance(), suspect, figures, near, far, isolated, 0);
     }
 }

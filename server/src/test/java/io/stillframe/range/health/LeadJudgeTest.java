@@ -85,14 +85,6 @@ class LeadJudgeTest {
                         none))
                 .toList();
         return new HealthEvidence(
-                List.of(),
-                peers,
-                Set.of(),
-                Set.of(),
-                SymptomFigure.of(cpuDelayMicros),
-                none,
-                false,
-                Zone.UNSET,
-                Set.of());
+                List.of(), peers, Set.of(), Set.of(), SymptomFigure.of(cpuDelayMicros), none, Zone.UNSET, Set.of());
     }
 }

@@ -1,0 +1,72 @@
+# One judge of who may lead
+
+**The problem.** A node could be bad in ways that let its heartbeats through, and then kept its leases for good while `status` said nothing. At 5% loss the cluster's write p99 was 193 ms,
+and 6,100 ms if the node sent 100 ms late. Three detectors each knew one fault (`CpuShortage`, `CutLinks`, `LargePackets`), with a call, a rule for "most peers" and a way back of its own.
+On 60 machines, [starved nodes were given leases again and again](where-the-time-goes.md). Nothing knew of distance, so a zone at 70 ms took a put's p99 from 21 to 157 ms.
+
+## Who judges
+
+| Option | Verdict |
+|---|---|
+| The metadata leader | It sees all nodes. But reports come every second or two, it is off the data path by design, and it may be the bad node. Reasoned |
+| Followers stop promising to a bad leader | It changes the rule that leases rest on. Reasoned |
+| **Each node judges itself, against figures that its peers send with their answers to heartbeats** | Chosen. No call, and nothing for a starved node to wait for |
+
+A report follows the frame, where 0.7.1 does not look, so it needs no finalizing.
+
+## What it goes by
+
+| Symptom | Evidence | Rejected, by reasoning |
+|---|---|---|
+| Loss | TCP's own count of packets sent again, which each end tells the other | Late heartbeats: at 5% a link has under one a second, too few to decide in five |
+| Pauses | Gaps between answers | Round trips: a stopped node sends nothing, and so sees nothing late |
+| Distance | The quickest round trip of 1.5 s | TCP's smoothed round trip, which on a one-way link includes delayed acknowledgements |
+| CPU | [The pulse](starved-nodes.md), now by its mean delay alone | |
+| Large packets | Probes, as before. Their result is one more figure of a link | |
+| Clients | The share that [come through a relay](relays.md) | |
+
+| Danger | Rule |
+|---|---|
+| One pause, or one burst of loss | A node's own figure leaves out the worst second or so |
+| Trouble strikes all nodes at once, and one knows first | It compares that figure with peers' figures that leave nothing out |
+| One bad peer makes all look bad | A node counts the link that a third of its links beat. On three nodes that is the better one |
+| All zones are far apart, but a node has a near neighbour | All nodes work their figures out alike, so they are equal. Comparing a link with the peer's best other link would have convicted every node |
+| Most nodes are stripped | Two thirds of the peers must be three times better off, and take leases |
+| Too many are bad for that, or one is only half as bad | It is a *suspect*: it keeps its leases, and balancing gives it no more. That is the answer to the run on 60 machines, and has not been tried there |
+| It is well only because it has no leases | A probation of 10 s, doubled at each relapse |
+| A long probation keeps a second node from giving way | A node that is well ends its probation once too few of its peers are |
+
+## A far node is not a sick one
+
+A node that refuses leases also gets no new replicas. For a zone that is always far, that would have stopped its repairs. So distance, and being outside `placement.lead-zones`, make a node only *reluctant*.
+It hands each lease to a better placed voter if there is one, takes replicas, and keeps a lease that an operator moves to it. It also stands in elections at once. Holding it back, as a refusing node is,
+would add over a second to a failover whenever its log is the longest. A named zone leads however far it is. One late node of such a zone still gives way, if its peers are near to others of that zone.
+
+The shedder used to walk all replicas at every tick while the node refused leases. A far zone would do that for ever, so it now keeps the set of those that lead.
+
+## Results
+
+@RESULTS@
+
+## What went wrong on the way
+
+- **A threshold singled a node out.** In one seed of the first 400, all links had gaps of about 100 ms, the least that counts as a pause. One node's happened to be over, and its peers' under. Peers now report gaps from 70 ms.
+- **A pause came back once more.** After a flapping node had resigned, one later half second had a p99 of 230 ms. We took that for clients' routes to cold ranges, which were mended in bulk only after a late answer.
+  Sixteen redirects in a second now do that too (`Successors`), and the spike was not seen again. The cause was not traced.
+- **Probations piled up.** A lossy link also pauses, so a later flapping link counted as a relapse, and a healed node waited over a minute. A symptom that is found while the node is out already no longer counts.
+- **A starved node seems to lose packets,** 0.6% in one run. Presumably its late acknowledgements draw TCP's probes. It was an outlier anyway, but its warning names a cause too many.
+
+## What stays apart
+
+`SilentPeers` and `Readiness` were counted among the detectors, but decide nothing about leading: one ends the waits of old disks, and the other answers `/readyz`. `LeaseRamp` and `LeaseShare` go by the delay
+of applying, which a hot range raises too, so they still move only some leases.
+
+`FullPeers` was made a flag of the report, and put back. A leader then heard of a follower's full disk up to 0.65 s later, and meanwhile logged rows that the follower turned away.
+`UndoingTest.alsoOnceItsReserveIsUsedUp` failed with one seed of twenty, against none before.
+
+**Beside 0.7.1.** A peer without a report is taken to be well, so an upgraded node judges itself at once. If all links are slow alike, the first third of the nodes to be upgraded may thus give their leases away until
+more have been. `OlderPeers` answers the old detectors' calls, so an old node still gives way for the three faults that it knows, and for no other.
+
+**Cost.** About 30 bytes on each answer to a heartbeat, and a byte or two for each peer. Four `getsockopt` calls a second for each link. One more atomic addition for each frame to a peer. Nothing else is on a request's path.
+
+**For quicker failover,** the gaps in `LinkHistory` tell what silence is usual on a link, and each report says whom its sender still reaches. Neither is used for that yet.
