@@ -63,7 +63,7 @@ public final class LeadJudge {
             figures.add(figure.worst());
             // A node that is cut off from all has nobody to compare itself with.
             if (!evidence.peers().isEmpty()) {
-                Finding finding = find(symptom, figure.lasting(), evidence);
+                Finding finding = find(symptom, figure, evidence);
                 states.get(symptom).review(finding, ruling.refusesLeases(), nowNanos);
                 suspect |= finding == Finding.SUSPECT || finding == Finding.OUTLIER;
                 if (finding == Finding.OUTLIER) {
@@ -100,7 +100,8 @@ public final class LeadJudge {
                         all.stream().mapToLong(SymptomFigure::worst).sorted().toArray()[rank]);
     }
 
-    private static Finding find(Symptom symptom, long figure, HealthEvidence evidence) {
+    private static Finding find(Symptom symptom, SymptomFigure own, HealthEvidence evidence) {
+long figure = own.lasting();
         List<PeerHealth> peers = evidence.peers();
         if (symptom == Symptom.DISTANT && evidence.zone() == HealthEvidence.Zone.LEADS && isWholeZoneFar(evidence)) {
             return Finding.NEEDED;
@@ -115,9 +116,11 @@ public final class LeadJudge {
         if (symptom == Symptom.BROKEN_LINK) {
             return Finding.OUTLIER;
         }
-        long farBetter = peers.stream()
+        // A second pause must be enough, so the first counts here too. Peers that paused as well report theirs.
+long compared = symptom == Symptom.PAUSES ? Math.min(own.worst(), 2 * figure) : figure;
+long farBetter = peers.stream()
                 .filter(peer -> !peer.refusesLeases())
-                .filter(peer -> OUTLIER_TIMES_WORSE * peer.reportOrBlank().figureOf(symptom) <= figure)
+                .filter(peer -> OUTLIER_TIMES_WORSE * peer.reportOrBlank().figureOf(symptom) <= compared)
                 .count();
         if (figure >= symptom.limit && areMost(farBetter, peers)) {
             return Finding.OUTLIER;
