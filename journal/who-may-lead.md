@@ -46,13 +46,27 @@ The shedder used to walk all replicas at every tick while the node refused lease
 
 ## Results
 
-@RESULTS@
+`bench/bad-node`: three nodes of three cores in zones 1.5 ms apart, 700 ranges, and 15,000 operations a second with transfers, beside continuous backup and fulls. The load was not set from a measured peak.
+Other work shared the machine, so a second without any fault reached 106 ms now and then. Each cell has one figure for each run.
+
+| One node | 0.7.1, write p99 for good | Write p99 back to its usual level after, s | Median p99 before; from 5 s on, ms | Leases back after healing, s |
+|---|--:|--:|--:|--:|
+| Loses 5% | 193 ms | 3.2, 3.3, 3.3 | 27; 31, 26; 26, 28; 27 | 43, 42, 43 |
+| Sends 100 ms late | 6,100 ms | 3.7, 4.8 | 21; 23, 36; 41 | 33, 34 |
+| Link down for 0.5 s in every 2.5 | Never under 50 | 6.0, 4.9, 8.8 | 19; 34, 24; 20, 40; 45 | Over 50, over 45, 44 |
+| Stopped for as long | The same | 3.6 | 25; 22 | Over 45 |
+| Out of the clients' reach | 17,113 errors | 2.1 | 43; 19 | 34 |
+| Its zone is 70 ms away | 157 ms for puts | 3.1 | 19; 21 | 34 |
+
+The figures of 0.7.1 are from an earlier study on other cores. None of these had an error. The third run was so crowded that p99 passed a second with no fault. Its unreachable node cost 9 errors, whose kind was not recorded,
+and that and its far zone are left out above.
 
 ## What went wrong on the way
 
 - **A threshold singled a node out.** In one seed of the first 400, all links had gaps of about 100 ms, the least that counts as a pause. One node's happened to be over, and its peers' under. Peers now report gaps from 70 ms.
 - **A pause came back once more.** After a flapping node had resigned, one later half second had a p99 of 230 ms. We took that for clients' routes to cold ranges, which were mended in bulk only after a late answer.
   Sixteen redirects in a second now do that too (`Successors`), and the spike was not seen again. The cause was not traced.
+- **Noise hid a flapping node** until its third pause, in the crowded run. Its figure left its first pause out, while its peers' counted every small gap. The first now counts in that comparison.
 - **Probations piled up.** A lossy link also pauses, so a later flapping link counted as a relapse, and a healed node waited over a minute. A symptom that is found while the node is out already no longer counts.
 - **A starved node seems to lose packets,** 0.6% in one run. Presumably its late acknowledgements draw TCP's probes. It was an outlier anyway, but its warning names a cause too many.
 

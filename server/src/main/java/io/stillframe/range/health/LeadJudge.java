@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The one rule for who may lead. A node is an outlier if a {@link Symptom} is over its limit, and two thirds of its peers
@@ -37,7 +36,6 @@ public final class LeadJudge {
 
     public LeadJudge(int self) {
         this.self = self;
-        Stream.of(Symptom.values()).forEach(symptom -> states.put(symptom, new OutlierState()));
     }
 
     public Ruling ruling() {
@@ -64,7 +62,7 @@ public final class LeadJudge {
             // A node that is cut off from all has nobody to compare itself with.
             if (!evidence.peers().isEmpty()) {
                 Finding finding = find(symptom, figure, evidence);
-                states.get(symptom).review(finding, ruling.refusesLeases(), nowNanos);
+                stateOf(symptom).review(finding, ruling.refusesLeases(), nowNanos);
                 suspect |= finding == Finding.SUSPECT || finding == Finding.OUTLIER;
                 if (finding == Finding.OUTLIER) {
                     reasons.put(symptom, describe(symptom, figure, broken, evidence));
@@ -73,6 +71,10 @@ public final class LeadJudge {
         }
         ruling = rule(evidence.zone());
         report = report(evidence, suspect, figures);
+    }
+
+    private OutlierState stateOf(Symptom symptom) {
+        return states.computeIfAbsent(symptom, _ -> new OutlierState());
     }
 
     private static SymptomFigure read(Symptom symptom, HealthEvidence evidence, List<Integer> broken) {
@@ -101,7 +103,7 @@ public final class LeadJudge {
     }
 
     private static Finding find(Symptom symptom, SymptomFigure own, HealthEvidence evidence) {
-long figure = own.lasting();
+        long figure = own.lasting();
         List<PeerHealth> peers = evidence.peers();
         if (symptom == Symptom.DISTANT && evidence.zone() == HealthEvidence.Zone.LEADS && isWholeZoneFar(evidence)) {
             return Finding.NEEDED;
@@ -117,8 +119,8 @@ long figure = own.lasting();
             return Finding.OUTLIER;
         }
         // A second pause must be enough, so the first counts here too. Peers that paused as well report theirs.
-long compared = symptom == Symptom.PAUSES ? Math.min(own.worst(), 2 * figure) : figure;
-long farBetter = peers.stream()
+        long compared = symptom == Symptom.PAUSES ? Math.min(own.worst(), 2 * figure) : figure;
+        long farBetter = peers.stream()
                 .filter(peer -> !peer.refusesLeases())
                 .filter(peer -> OUTLIER_TIMES_WORSE * peer.reportOrBlank().figureOf(symptom) <= compared)
                 .count();
@@ -157,7 +159,7 @@ long farBetter = peers.stream()
         Grade grade = Grade.FIT;
         List<String> held = new ArrayList<>();
         for (Symptom symptom : Symptom.values()) {
-            OutlierState state = states.get(symptom);
+            OutlierState state = stateOf(symptom);
             Grade own = state.isOutlier() ? gradeFor(symptom) : state.isClear() ? Grade.FIT : Grade.SUSPECT;
             grade = own.compareTo(grade) > 0 ? own : grade;
             // An operator who has named other zones knows that this one is far.
@@ -166,7 +168,7 @@ long farBetter = peers.stream()
             }
         }
         Reluctance byZone = zone == HealthEvidence.Zone.FOLLOWS ? Reluctance.OUTSIDE_LEAD_ZONES : Reluctance.NONE;
-        return new Ruling(grade, states.get(Symptom.DISTANT).isOutlier() ? Reluctance.DISTANT : byZone, held);
+        return new Ruling(grade, stateOf(Symptom.DISTANT).isOutlier() ? Reluctance.DISTANT : byZone, held);
     }
 
     /** A far node is sound. It goes on taking replicas, and leases that no nearer node can. */
