@@ -57,9 +57,15 @@ an operator who did not know of the take-over could open a second cluster beside
 ## A live owner
 
 The leader reads what the owner has written, waits, and reads again. Merged fulls do not count, since a worker outlives its cluster. At first the files of any unfinished job counted, and one seed in six was refused beside a dead owner: the returning source was still exporting its own old full. That job is now also ended, since it kept the next full from starting. A busy owner writes every 3 s, and an idle one every 8 s.
-Watching 9 s always would leave no time for the first round. So the watch takes 4 s, and for an idle owner until 9 s after its last round, but at most 8.5 s.
+Watching 9 s always would leave no time for the first round. So the watch takes 3.5 s, and for an idle owner until 9 s after its last round, but at most 8.5 s.
 
 The simulator's ninth seed still missed the ten seconds: the long watch, and then a write just after the first round. For three seconds after a borrowed full, rounds now come each second.
 One seed in 400 then missed them again. At an `export.rate` of 1 KiB, one value of the real full put the rate in debt for over a second, and the round waited. So the real full
 now begins ten seconds later, and until then rounds go at the pace of a restore's rows. They still give way to requests.
 An owner that backs up only hourly is not seen. A file that the owner must answer would see it, but would cost every cluster a request every few seconds, and 0.7.1 would not answer.
+
+## A bucket's requests
+
+The simulator's store answers at once, which hid the real cost. On real processes, on a machine with a load of over 100, and with a stand-in bucket that took about 45 ms a request,
+the command took 10.2 s. A write after it was saved at 13.0 s. Outside the watch of 4 s, about 90 requests went one after another, and 50 of them only borrowed the full. That now rests on
+one reading of the log, and leaves the ordinary publisher for a lost race. Each look at the owner reads the log once and not three times. The command then took 7.9 s, of which 1.4 s went to starting it. Earlier writes were listed at 9.5 s, and the later one was saved at 10.9 s.

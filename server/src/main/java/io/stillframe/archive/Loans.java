@@ -6,12 +6,14 @@ import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.BorrowedId;
+import io.stillframe.archive.format.CatalogWriter;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
+import io.stillframe.archive.log.Entry;
 import io.stillframe.history.Birth;
-import io.stillframe.protocol.Span;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +25,8 @@ import java.util.random.RandomGenerator;
  * a reading in which its lender's moment can be restored, and so is any deletion. See journal/borrowed-full.md.
  */
 public final class Loans {
+    private static final Piece EVERYTHING = new Piece(Positions.EDGE, Positions.EDGE, null);
+
     private final Archive archive;
 
     Loans(Archive archive) {
@@ -37,25 +41,28 @@ public final class Loans {
      */
     public boolean borrow(String clusterId, Birth birth, Configuration configuration, RandomGenerator random) {
         String id = BorrowedId.of(birth).toString();
-        View view = archive.view();
+        View view = archive.freshView(Scope.ALL);
         if (view.dependable().all().stream().anyMatch(backup -> backup.id().equals(id))) {
             return true;
         }
         if (view.contents().newestAsOf(birth.source()) == 0 || view.contents().newestAsOf(clusterId) >= birth.at()) {
             return false;
         }
-        Chain lent = archive.states()
-                .toRead(birth.asOf(), birth.source(), Span.ALL, false)
-                .chain();
+        Chain lent = archive.inventory()
+                .manifests()
+                .open(view.completed(view.route(Purpose.RESTORING, birth.asOf(), birth.source(), true)));
+        view.incomplete().requireNoneIn(lent);
+        LostMoments.requireNoneAt(lent, archive.inventory().keys());
+        requireBacked(view, BorrowedId.of(birth), archive.inventory().keys().encrypts());
         if (lent.withLent().stream().filter(Backup::borrows).count() >= Route.LOANS_MAX) {
             throw ArchiveException.refused("that state rests on " + Route.LOANS_MAX + " borrowed fulls already");
         }
-        archive.marks().markInExisting(clusterId, id, random);
-        archive.publishInChain(
-                new BackupSpec(id, clusterId, Kind.FULL, 0, birth.at(), List.of(), configuration.withSoundPast(true)),
-                List.of(),
-                List.of(new Piece(Positions.EDGE, Positions.EDGE, null)),
-                random);
+        BackupSpec spec =
+                new BackupSpec(id, clusterId, Kind.FULL, 0, birth.at(), List.of(), configuration.withSoundPast(true));
+        if (!tryListing(spec, view.snapshot(), random)) {
+            archive.marks().markInExisting(clusterId, id, random);
+            archive.publishInChain(spec, List.of(), List.of(EVERYTHING), random);
+        }
         return true;
     }
 
@@ -101,5 +108,32 @@ public final class Loans {
     static String lost(Backup borrowed) {
         return describe(borrowed)
                 + ", which can no longer be restored. Replace that cluster's backups from a copy, or take a full backup";
+    }
+
+    /**
+     * In a third of a {@link Publisher}'s requests, since new writes wait for it. Its files are written after the reading, so
+     * whatever erases one takes the entry's number. False if anything else has changed the collection, or is unusual.
+     */
+    private boolean tryListing(BackupSpec spec, Snapshot basis, RandomGenerator random) {
+        Inventory inventory = archive.inventory();
+        if (basis.source() != Snapshot.Source.LOG
+                || basis.lists(spec.id())
+                || basis.entry().erasing().contains(spec.id())) {
+            return false;
+        }
+        archive.ownership().requireMayPublish(basis.entry().identity(), spec.clusterId());
+        CatalogWriter catalog = new CatalogWriter(
+                spec, archive.files().createAlone(spec.id(), CatalogNames.extensionAt(spec.asOf()), random));
+        catalog.add(EVERYTHING);
+        Manifest fresh = catalog.finish(inventory.keys().given()).inLog();
+        if (!fresh.equals(inventory.manifests().publish(fresh))) {
+            return false;
+        }
+        Entry entry = inventory
+                .log()
+                .appendUnconfirmed(
+                        basis.entry(),
+                        basis.entry().publishing(inventory.manifests().summaryOf(fresh)));
+        return entry != null && inventory.log().newestNumber() == entry.number();
     }
 }

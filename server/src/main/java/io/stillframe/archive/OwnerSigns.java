@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * What a collection's owner has lately written there, so that a second reading shows whether it is at work. Workers merge,
@@ -24,17 +25,21 @@ public record OwnerSigns(String owner, Set<String> written, long lastRound, long
     private static final int UNFINISHED_MAX = 8;
 
     /** Empty if the collection is this cluster's, or nobody's. */
-    static Optional<OwnerSigns> read(Inventory inventory, String clusterId) {
-        Identity identity = inventory.log().identity();
+    static Optional<OwnerSigns> read(
+            Inventory inventory, String clusterId, long now, BiPredicate<String, String> isJobOf) {
+        Snapshot recent = inventory.snapshot(Scope.since(now - Coverage.RECENT_NANOS));
+        Identity identity = recent.entry().identity();
         if (identity == null || identity.owner().equals(clusterId)) {
             return Optional.empty();
         }
-        long since = Math.max(0, inventory.newestTime() - Coverage.RECENT_NANOS);
-        List<BackupSummary> listed = inventory.snapshot(Scope.since(since)).backups();
+        long since = Math.max(0, Math.min(now, recent.newestTime()) - Coverage.RECENT_NANOS);
+        List<BackupSummary> listed = recent.backups();
         Set<String> written = new HashSet<>();
         listed.forEach(backup -> written.add(backup.id()));
         List<String> unfinished = inventory.destination().listAfter(Layout.DATA, Layout.idAt(since)).reversed().stream()
-                .filter(id -> Layout.isId(id) && !written.contains(id) && Layout.isMadeBy(id, identity.cluster()))
+                .filter(id -> Layout.isId(id)
+                        && !written.contains(id)
+                        && (id.contains(identity.cluster()) || isJobOf.test(id, identity.cluster())))
                 .limit(UNFINISHED_MAX)
                 .toList();
         written.removeIf(MergeId::isMerged);

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -81,9 +82,9 @@ public final class Ownership {
                 .filter(owner -> !owner.equals(clusterId));
     }
 
-    /** Empty if the collection is this cluster's, or nobody's. */
-    public Optional<OwnerSigns> signsOfAnotherOwner(String clusterId) {
-        return OwnerSigns.read(inventory, clusterId);
+    /** Empty if the collection is this cluster's, or nobody's. The test says whether an id is that of a cluster's job. */
+    public Optional<OwnerSigns> signsOfAnotherOwner(String clusterId, long now, BiPredicate<String, String> isJobOf) {
+        return OwnerSigns.read(inventory, clusterId, now, isJobOf);
     }
 
     /** Whether the collection is the cluster's, and yet a write from this node fails. Another's is not written to. */

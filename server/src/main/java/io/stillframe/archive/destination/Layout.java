@@ -60,11 +60,6 @@ public final class Layout {
         return startedBefore(id, idAt(timestamp));
     }
 
-    /** Whether the id is that of one of the cluster's jobs or rounds. They name it after their time, a job by its first eight characters. */
-    public static boolean isMadeBy(String id, String clusterId) {
-        return id.regionMatches(idAt(0).length(), clusterId, 0, Math.min(8, clusterId.length()));
-    }
-
     public static boolean isId(String text) {
         return ID.matcher(text).matches();
     }

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** Keeps a staging copy from taking a collection from an owner that is at work. See journal/borrowed-full.md. */
 public record OwnerWatch(Term term, Location collection) {
     /** Rounds come every three seconds, and the new owner's first is due within ten. */
-    private static final Duration USUAL = Duration.ofSeconds(4);
+    private static final Duration USUAL = Duration.ofMillis(3_500);
 
     /** After so long without a change, they come every eight. */
     private static final Duration IDLE_AFTER = Duration.ofSeconds(10);
@@ -62,12 +62,15 @@ public record OwnerWatch(Term term, Location collection) {
 
     private CompletableFuture<Optional<OwnerSigns>> look() {
         String clusterId = term.cluster().clusterId();
+        long now = term.time();
         return Futures.withTimeout(
                 term.cluster().loop(),
                 term.archives()
                         .call(
                                 collection.withKeyFile(null),
-                                archive -> archive.ownership().signsOfAnotherOwner(clusterId)),
+                                archive -> archive.ownership()
+                                        .signsOfAnotherOwner(
+                                                clusterId, now, (id, owner) -> id.contains(JobStore.tagOf(owner)))),
                 LOOK_TIMEOUT,
                 "checking " + collection.uri());
     }

@@ -279,12 +279,16 @@ record Schedule(
                 storedPolicy);
     }
 
-    /** Goes on from a borrowed full. The writes since are saved first, and then a real one is due. */
+    /** Goes on from a borrowed full. The writes since are saved first, and then a real one is due. What it missed before is another cluster's past. */
     Schedule borrowingAt(long bornAt, long now) {
-        Series incrementals = incremental == null ? null : continuous ? incremental.after(now) : incremental.dueAt(now);
+        Series incrementals = incremental == null
+                ? null
+                : continuous
+                        ? Series.starting(incremental.cron(), now)
+                        : incremental.overdue().dueAt(now);
         return withOrders(
                         location,
-                        full.dueAt(now + (incremental == null ? 0 : ContinuousBackup.HEAD_START.toNanos())),
+                        full.overdue().dueAt(now + (incremental == null ? 0 : ContinuousBackup.HEAD_START.toNanos())),
                         incrementals,
                         paused)
                 .withProgress(bornAt, true, bornAt, now);

@@ -119,6 +119,9 @@ final class StandbyCluster implements Activity {
         assertThat(job.asOf()).as("the promoted standby's time").isGreaterThanOrEqualTo(due);
         ScanPage all = terminal.scanUnlessClosed().orElseThrow();
         source.history().copied("The standby", all.rows(), job.asOf(), all.timestamp());
+        if (simulator.chance(0.5)) {
+            TakeOver.play(site);
+        }
     }
 
     private long newestBackup() {
