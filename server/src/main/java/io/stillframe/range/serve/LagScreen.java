@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Lifetime;
@@ -69,7 +70,10 @@ record LagScreen(ClusterClock clock, ReplicaTable replicas, ReadPath reads, Wait
                             goOn.run();
                         }
                     },
-                    reply);
+                    // Only the log may say that a write is turned away for good, since an earlier attempt may have been applied.
+                    outcome -> reply.accept(FailureKind.CLUSTER_CLOSED.matches(outcome.toResponse())
+                            ? new WriteOutcome.Answer(FailureKind.CLUSTER_PAUSED.failure())
+                            : outcome));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
@@ -101,7 +102,7 @@ final class Watches {
             if (since <= replica.view().appliedAt() || found instanceof Response.Values) {
                 propose(proposal, reply);
             } else {
-                reply.accept(new WriteOutcome.Answer(found));
+                onUnread(proposal, new WriteOutcome.Answer(found), reply);
             }
         });
     }
@@ -125,8 +126,20 @@ final class Watches {
         };
         reads.lookUp(baseline.replica(), keys, baseline.reserved() != null, found, outcome -> {
             release(baseline);
-            reply.accept(outcome);
+            onUnread(proposal, outcome, reply);
         });
+    }
+
+    /** A closed cluster's refusal says that no attempt was applied, which only the log can tell. So the write goes there, bound to fail. */
+    private void onUnread(Proposal proposal, WriteOutcome outcome, Consumer<WriteOutcome> reply) {
+        if (!FailureKind.CLUSTER_CLOSED.matches(outcome.toResponse())) {
+            reply.accept(outcome);
+            return;
+        }
+        List<Condition> unmet = proposal.write().conditions().stream()
+                .<Condition>map(condition -> new Condition.HasVersion(condition.key(), NO_SUCH_VERSION))
+                .toList();
+        writes.propose(proposal.resolved(proposal.write().withConditions(unmet)), Footprint.NONE, reply);
     }
 
     /** Any thread, and once for each baseline. */
