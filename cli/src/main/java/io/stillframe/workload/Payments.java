@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Payments {
     /** A caller that is unsure sends its payment again, and the store must then turn it down. */
+    private static final int DELETE_TRIES_MAX = 3;
     private static final int ONE_INSERT_REPEATED_IN = 16;
 
     private static final int REMEMBERED_MAX = 1 << 18;
@@ -40,22 +41,22 @@ final class Payments {
         if (inserted.isEmpty()) {
             return insertNew(driver);
         }
-        return delete(driver, takeAny());
+        return delete(driver, takeAny(), DELETE_TRIES_MAX);
     }
 
-    /** A switchover gives the payment another version, with the same value. */
-    private CompletableFuture<Void> delete(Driver driver, Payment payment) {
+    /** A switchover gives the payment another version with the same value, and the way back may bring the first one back. */
+    private CompletableFuture<Void> delete(Driver driver, Payment payment, int triesLeft) {
         Key key = keyOf(payment);
         return driver.deleteIfVersion(key, payment.timestamp())
                 .thenCompose(timestamp -> timestamp.isPresent()
                         ? CompletableFuture.allOf()
                         : driver.get(key).thenCompose(found -> {
-                            if (found.timestamp() == payment.timestamp()
+                            if (triesLeft == 1
                                     || found.timestamp() == Driver.NO_TIMESTAMP
                                     || !Arrays.equals(found.value(), valueOf(payment))) {
                                 throw new WrongAnswer(key, "has lost its version from " + payment.timestamp());
                             }
-                            return delete(driver, new Payment(payment.account(), payment.writeId(), found.timestamp()));
+                            return delete(driver, new Payment(payment.account(), payment.writeId(), found.timestamp()), triesLeft - 1);
                         }));
     }
 

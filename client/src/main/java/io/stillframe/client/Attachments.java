@@ -1,5 +1,7 @@
 package io.stillframe.client;
 
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Span;
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.FindSuccessor;
@@ -32,6 +34,9 @@ final class Attachments implements Pause.Owner {
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
     private static final Duration DIAL_PAUSE = Duration.ofSeconds(1);
+
+    /** What one lookup brings. A client that has needed no more is spared the routes of a large cluster. */
+    private static final int FEW_ROUTES = 128;
 
     /** How long an attachment is kept that is not in use. A thread may be about to submit to one that the client has left. */
     private static final Duration SPARE_TIME = Duration.ofSeconds(10);
@@ -137,12 +142,17 @@ final class Attachments implements Pause.Owner {
 
     /** Connections and routes take several round trips, which the pause has time for. */
     @Override
-    public void expect(FindSuccessor.Successor successor) {
+    public void expect(FindSuccessor.Successor successor, Key probed) {
         if (followsSwitchovers() && !isExpected(successor)) {
             Attachment next = attachTo(successor);
             expected = next;
             keepForAWhile(next);
-            next.dispatcher().locator.fetchAll().thenRun(next.dispatcher().nodes::connectToAll);
+            Dispatcher dispatcher = next.dispatcher();
+            if (attachment.dispatcher().routes.overlapping(Span.ALL, FEW_ROUTES + 1).size() > FEW_ROUTES) {
+                dispatcher.locator.fetchAll().thenRun(dispatcher.nodes::connectToAll);
+            } else {
+                dispatcher.locator.findMoved(probed, () -> true).thenRun(dispatcher.nodes::connectToAll);
+            }
         }
     }
 

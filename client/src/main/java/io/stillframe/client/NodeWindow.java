@@ -195,7 +195,7 @@ final class NodeWindow {
         long limitNanos =
                 nowNanos - shedNanos < QUIET_NANOS ? Math.min(patienceNanos, SHORT_WAIT_NANOS) : patienceNanos;
         long waitedNanos = nowNanos - operation.startNanos;
-        if (waitedNanos < limitNanos || waitedNanos > lastRefusalNanos(patienceNanos) || operation.isUnsettled()) {
+        if (waitedNanos < limitNanos || waitedNanos > lastRefusalNanos(patienceNanos) || operation.isUnsettled() || dispatcher.pause.isRecent(nowNanos)) {
             return false;
         }
         boolean waitedForNode = !operation.awaitsKeys() && nowNanos - operation.readyNanos >= limitNanos;

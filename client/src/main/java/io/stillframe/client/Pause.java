@@ -1,5 +1,6 @@
 package io.stillframe.client;
 
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.FindSuccessor;
@@ -32,7 +33,7 @@ final class Pause {
         void onInterruption();
 
         /** The cluster may move there soon. */
-        void expect(Successor successor);
+        void expect(Successor successor, Key probed);
 
         /** Starts anew with the successor, or with the same cluster if that is null. Returns null if the client may not. */
         @Nullable
@@ -53,6 +54,8 @@ final class Pause {
     private @Nullable Dispatcher next;
     private boolean knowsSuccessor;
     private boolean hasJustArrived;
+    private long endedNanos;
+    private boolean hasEnded;
 
     Pause(Dispatcher dispatcher, Owner owner) {
         this.dispatcher = dispatcher;
@@ -66,6 +69,14 @@ final class Pause {
             return true;
         }
         return probe != null && operation.onPause() != Operation.OnPause.FAIL;
+    }
+
+    /**
+     * A pause leaves a backlog, and a cluster that has never served is slow for its first seconds. Neither is a lasting
+     * overload, so nothing is refused for it within half a timeout.
+     */
+    boolean isRecent(long nowNanos) {
+        return probe != null || (hasEnded && nowNanos - endedNanos < dispatcher.timeout.toNanos() / 2);
     }
 
     /** The operation has been told that the cluster is paused or closed. */
@@ -95,7 +106,7 @@ final class Pause {
         Futures.withTimeout(dispatcher.loop, answer, PROBE_PATIENCE, "a probe").whenComplete((unused, failure) -> {
             answer.cancel(false);
             if (FailureKind.CLUSTER_PAUSED.matches(failure)) {
-                lookAhead();
+                lookAhead(request.routingKey());
                 askLater(request);
                 return;
             }
@@ -118,14 +129,14 @@ final class Pause {
         }
     }
 
-    private void lookAhead() {
+    private void lookAhead(Key probed) {
         if (!knowsSuccessor) {
             knowsSuccessor = true;
             dispatcher.nodes.ask(new FindSuccessor()).whenComplete((reply, failure) -> {
                 Successor successor = failure == null ? reply.successor() : null;
                 knowsSuccessor = successor != null || hasJustArrived;
                 if (successor != null && next == null) {
-                    owner.expect(successor);
+                    owner.expect(successor, probed);
                 }
             });
         }
@@ -178,6 +189,8 @@ final class Pause {
         probe = null;
         owner.onInterruption();
         long nowNanos = dispatcher.loop.nanoTime();
+        endedNanos = nowNanos;
+        hasEnded = true;
         dispatcher.atOnce(() -> dispatcher.outstanding().forEach(operation -> {
             operation.readyNanos = nowNanos;
             if (!operation.isInFlight()) {

@@ -1,5 +1,7 @@
 package io.stillframe.backup;
 
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Response;
 import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.TestCluster.key;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -67,6 +69,7 @@ class SwitchoverTest extends ClusterFixture {
                 .isEqualTo(cluster.contents())
                 .isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
         assertThat(cluster.status().warnings()).isEmpty();
+        assertThat(standby.status().warnings()).isEmpty();
     }
 
     @Test
@@ -127,6 +130,23 @@ class SwitchoverTest extends ClusterFixture {
 
         switchOver(standby, cluster);
         late.forEach(attempt -> assertRefused(() -> raw.send(attempt), ErrorCode.UNAVAILABLE, "closed"));
+    }
+
+    @Test
+    void aRetryAtTheClosedSourceLearnsThatItsWriteWasApplied() {
+        follow(true);
+        AsyncClient raw = cluster.newClient(options -> options);
+        long now = cluster.await(raw::now);
+        Request.Attempt plain = attempt(1, now, key(1000));
+        Write watching = plain.write().withConditions(List.of(new Condition.UnchangedSince(key(1000), now)));
+        List<Request> attempts = List.of(
+                new Request.Attempt(3, 1, 1, now, 0, new long[0], watching),
+                plain,
+                attempt(2, now, key(1001), Key.of("elsewhere")));
+        List<Response> answers = attempts.stream().map(attempt -> cluster.await(() -> raw.send(attempt))).toList();
+
+        switchOver(cluster, standby);
+        assertThat(attempts.stream().map(attempt -> cluster.await(() -> raw.send(attempt)))).isEqualTo(answers);
     }
 
     @Test
@@ -201,7 +221,7 @@ class SwitchoverTest extends ClusterFixture {
                 .getFirst();
     }
 
-    private static Request attempt(long session, long now, Key... keys) {
+    private static Request.Attempt attempt(long session, long now, Key... keys) {
         Write write = new Write(
                 List.of(),
                 Stream.of(keys)

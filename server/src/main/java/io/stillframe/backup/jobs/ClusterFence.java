@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterFence {
     private static final String KEY = "fence";
+
+    /** Clients wait for the last range, and meanwhile the nodes have little else to do. */
+    private static final int RANGES_AT_ONCE = 1024;
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
     private static final Duration REPAIR_CHECK_PERIOD = Duration.ofMillis(100);
 
@@ -39,6 +43,7 @@ public final class ClusterFence {
     /**
      * @param paused it comes before {@code closed}, which holds again afterwards
      * @param destination where a pause is meant to lead
+     * @param bornAt if not 0, the change ends the restore of all keys that is beneath the fence, at this time
      * @param settled whether every range has the token
      */
     record Row(
@@ -47,8 +52,8 @@ public final class ClusterFence {
             @Nullable Successor destination,
             @Nullable Closed closed,
             long reopenedAt,
-            boolean settled) {
-        static final Row FIRST = new Row(0, false, null, null, 0, true);
+ long bornAt, boolean settled) {
+        static final Row FIRST = new Row(0, false, null, null, 0, 0, true);
 
         boolean stands() {
             return paused || closed != null;
@@ -145,6 +150,11 @@ public final class ClusterFence {
         return row().stands() ? change(false, null, null, term.leader().changes()) : settling.copy();
     }
 
+    /** The same while it stands over a complete restore from another cluster. One entry in each range then lifts all fences. */
+    CompletableFuture<Void> openBornAt(long visibleAt) {
+        return change(false, null, null, visibleAt, term.leader().changes());
+    }
+
     /** Completes once every range has the last change. Fails if another overtakes it. */
     public CompletableFuture<Void> settled() {
         return settling.copy();
@@ -152,6 +162,11 @@ public final class ClusterFence {
 
     private CompletableFuture<Void> change(
             boolean paused, @Nullable Successor destination, @Nullable Closed closed, Changes changes) {
+        return change(paused, destination, closed, 0, changes);
+    }
+
+    private CompletableFuture<Void> change(
+            boolean paused, @Nullable Successor destination, @Nullable Closed closed, long bornAt, Changes changes) {
         if (!term.cluster().has(Feature.SWITCHOVER)) {
             throw Feature.SWITCHOVER.refusal();
         }
@@ -163,6 +178,7 @@ public final class ClusterFence {
                 destination,
                 closed,
                 last.closed() != null && closed == null ? term.time() : last.reopenedAt(),
+                bornAt,
                 false);
         CompletableFuture<Void> overtaken = settling;
         settling = settle(next, changes.put(table, KEY, next).commit());
@@ -210,8 +226,8 @@ public final class ClusterFence {
 
     private CompletableFuture<Void> walk(Row row, CompletableFuture<Void> settled) {
         Fence fence = new Fence(term.sender(), row.token());
-        SpanWalk.Step step = row.stands() ? fence::raise : span -> fence.lift(span, 0);
-        return SpanWalk.over(term.cluster().loop(), Span.ALL, term.leader().routes(Span.ALL), step, settled::isDone);
+        SpanWalk.Step step = row.stands() ? fence::raise : span -> fence.lift(span, row.bornAt());
+        return SpanWalk.over(term.cluster().loop(), Span.ALL, term.leader().routes(Span.ALL), step, settled::isDone, RANGES_AT_ONCE);
     }
 
     private void noteSettled(Row row) {
@@ -220,7 +236,7 @@ public final class ClusterFence {
                 .put(
                         table,
                         KEY,
-                        new Row(row.token(), row.paused(), row.destination(), row.closed(), row.reopenedAt(), true))
+                        new Row(row.token(), row.paused(), row.destination(), row.closed(), row.reopenedAt(), 0, true))
                 .commit();
     }
 

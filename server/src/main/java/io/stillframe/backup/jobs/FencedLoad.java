@@ -156,7 +156,17 @@ final class FencedLoad {
         return inheritance
                 .take(job)
                 .thenCompose(_ -> ledger.forks().forkFor(job, inheritance.expected(job)))
-                .thenCompose(_ -> hidesPast ? fences.lift(fences.succession()) : CompletableFuture.allOf())
+                .thenCompose(_ -> {
+                    ClusterFence fence = ledger.clusterFence();
+                    boolean isBeneath = job.order().restoresAllKeys() && (fence.isPaused() || fence.isClosed());
+                    return isBeneath && (gated || hidesPast)
+                            ? fence.openBornAt(job.restore().visibleAt().orElseThrow())
+                            : liftInTurn(job, fences, gated, hidesPast);
+                });
+    }
+
+    private CompletableFuture<Void> liftInTurn(Job job, RestoreFences fences, boolean gated, boolean hidesPast) {
+        return (hidesPast ? fences.lift(fences.succession()) : CompletableFuture.allOf())
                 .thenCompose(_ -> fences.lift(fences.current()))
                 .thenCompose(_ -> gated ? fences.lift(fences.gate()) : CompletableFuture.allOf())
                 .thenCompose(_ ->

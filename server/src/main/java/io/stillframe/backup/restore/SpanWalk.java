@@ -25,9 +25,11 @@ public final class SpanWalk {
     private final BooleanSupplier stopped;
     private final Deque<Span> parts = new ArrayDeque<>();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private final int stepsAtOnce;
     private int running;
 
-    private SpanWalk(Loop loop, Step step, BooleanSupplier stopped) {
+    private SpanWalk(Loop loop, Step step, BooleanSupplier stopped, int stepsAtOnce) {
+        this.stepsAtOnce = stepsAtOnce;
         this.loop = loop;
         this.step = step;
         this.stopped = stopped;
@@ -36,7 +38,12 @@ public final class SpanWalk {
     /** Fails with the first step that does. Once {@code stopped}, it takes no more steps and never completes. */
     public static CompletableFuture<Void> over(
             Loop loop, Span span, List<Route> routes, Step step, BooleanSupplier stopped) {
-        SpanWalk walk = new SpanWalk(loop, step, stopped);
+        return over(loop, span, routes, step, stopped, STEPS_AT_ONCE);
+    }
+
+    public static CompletableFuture<Void> over(
+            Loop loop, Span span, List<Route> routes, Step step, BooleanSupplier stopped, int stepsAtOnce) {
+        SpanWalk walk = new SpanWalk(loop, step, stopped, stepsAtOnce);
         Span rest = span;
         for (Route route : routes) {
             Key cut = route.range().span().start();
@@ -54,7 +61,7 @@ public final class SpanWalk {
         if (running == 0 && parts.isEmpty()) {
             ended.complete(true);
         }
-        while (running < STEPS_AT_ONCE && !parts.isEmpty() && !ended.isDone() && !stopped.getAsBoolean()) {
+        while (running < stepsAtOnce && !parts.isEmpty() && !ended.isDone() && !stopped.getAsBoolean()) {
             take(parts.remove());
         }
     }

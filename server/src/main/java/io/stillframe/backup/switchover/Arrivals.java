@@ -19,7 +19,6 @@ import io.stillframe.backup.switchover.SwitchoverCalls.EndRelay;
 import io.stillframe.backup.switchover.SwitchoverCalls.HoldSwitchover;
 import io.stillframe.backup.switchover.SwitchoverCalls.MatchRanges;
 import io.stillframe.backup.switchover.SwitchoverCalls.OpenStandby;
-import io.stillframe.backup.switchover.SwitchoverCalls.RunningSchedule;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOver;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOverSchedules;
 import io.stillframe.history.Birth;
@@ -57,8 +56,8 @@ final class Arrivals {
     private static final int RANGES_PER_NODE_MAX = 500;
     private static final String KEY = "last";
 
-    /** It is committed with the promotion. {@code owed} has the schedules that are still to be resumed. */
-    record Arrival(String source, long asOf, long at, List<RunningSchedule> owed, boolean done) {}
+    /** It is committed with the promotion. {@code owed} has the collections whose schedules are still to be resumed. */
+    record Arrival(String source, long asOf, long at, List<String> owed, boolean done) {}
 
     private final Term term;
     private final Loop loop;
@@ -102,7 +101,7 @@ final class Arrivals {
                 .orElse(null);
     }
 
-    List<RunningSchedule> owed() {
+    List<String> owed() {
         Arrival row = unfinished();
         return row == null ? List.of() : row.owed();
     }
@@ -273,28 +272,21 @@ final class Arrivals {
                 });
     }
 
-    /** A former source has a schedule of its own for the collection, whose options may be outdated. */
-    private CompletableFuture<Boolean> resume(Arrival row, RunningSchedule owed, List<ScheduleInfo> schedules) {
+    private CompletableFuture<Boolean> resume(Arrival row, String owed, List<ScheduleInfo> schedules) {
         ScheduleInfo own = schedules.stream()
-                .filter(schedule -> schedule.uri().equals(owed.uri()))
+                .filter(schedule -> schedule.uri().equals(owed))
                 .findFirst()
                 .orElse(null);
         if (own == null) {
             return completedFuture(true);
         }
-        ObjectNode changes = Json.MAPPER.valueToTree(owed.options());
-        JsonNode present = Json.MAPPER.valueToTree(own.options());
-        changes.remove("keyFile");
-        changes.properties().removeIf(field -> field.getValue().equals(present.get(field.getKey())));
         return term.cluster()
                 .callLeader(new ScheduleCalls.ResumeSchedule(own.schedule(), true, true))
-                .thenCompose(resumed -> changes.isEmpty()
-                        ? completedFuture(resumed)
-                        : term.cluster().callLeader(new ScheduleCalls.AlterSchedule(own.schedule(), changes)))
+                
                 .thenApply(_ -> update(row, other -> !other.equals(owed), false));
     }
 
-    private boolean update(Arrival began, Predicate<RunningSchedule> staysOwed, boolean done) {
+    private boolean update(Arrival began, Predicate<String> staysOwed, boolean done) {
         Arrival row = table.get(KEY);
         boolean isSame = row != null && row.at() == began.at();
         if (row != null && isSame) {

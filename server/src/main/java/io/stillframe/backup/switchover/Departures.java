@@ -22,7 +22,6 @@ import io.stillframe.backup.switchover.SwitchoverCalls.PauseSource;
 import io.stillframe.backup.switchover.SwitchoverCalls.Paused;
 import io.stillframe.backup.switchover.SwitchoverCalls.Rejoined;
 import io.stillframe.backup.switchover.SwitchoverCalls.ResumeSource;
-import io.stillframe.backup.switchover.SwitchoverCalls.RunningSchedule;
 import io.stillframe.backup.switchover.SwitchoverCalls.SaveLastWrites;
 import io.stillframe.backup.switchover.SwitchoverCalls.Saving;
 import io.stillframe.backup.work.Location;
@@ -52,7 +51,7 @@ final class Departures {
     private final Term term;
     private final Coordinator coordinator;
     private final ClusterFence fence;
-    private final Supplier<List<RunningSchedule>> owed;
+    private final Supplier<List<String>> owed;
     private final MetaTable<Departure> table;
 
     /** Of the pause that this term has begun. A later term ends it at once. */
@@ -61,7 +60,7 @@ final class Departures {
     private long pausedNanos;
 
     /** {@code owed} gives the schedules that an earlier switchover has yet to resume here. */
-    Departures(Term term, Coordinator coordinator, Supplier<List<RunningSchedule>> owed) {
+    Departures(Term term, Coordinator coordinator, Supplier<List<String>> owed) {
         this.term = term;
         this.coordinator = coordinator;
         this.owed = owed;
@@ -112,10 +111,8 @@ final class Departures {
                         term.leader().settings().users(),
                         all.stream()
                                 .filter(schedule -> !schedule.paused()
-                                        || owed.get().stream()
-                                                .anyMatch(one -> one.uri().equals(schedule.uri())))
-                                .map(schedule ->
-                                        new RunningSchedule(schedule.uri(), requireNonNull(schedule.options())))
+                                        || owed.get().contains(schedule.uri()))
+                                .map(ScheduleInfo::uri)
                                 .toList()));
     }
 

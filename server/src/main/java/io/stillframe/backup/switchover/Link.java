@@ -55,7 +55,11 @@ final class Link implements AutoCloseable {
 
     /** Goes from node to node until one answers, or the time is up. */
     <R> CompletableFuture<R> persist(int lane, Call<R> call, Duration patience) {
-        return Futures.retry(loop, patience, RETRY_PAUSE, Futures::isTransient, () -> ask(lane, call, patience));
+        return persist(lane, call, patience, patience);
+    }
+
+    <R> CompletableFuture<R> persist(int lane, Call<R> call, Duration patience, Duration timeout) {
+        return Futures.retry(loop, patience, RETRY_PAUSE, Futures::isTransient, () -> ask(lane, call, timeout));
     }
 
     private <R> CompletableFuture<R> ask(int lane, Call<R> call, Duration timeout) {

@@ -148,10 +148,10 @@ public final class Switchover {
         begin(Step.CHECKING);
         long startNanos = loop.nanoTime();
         Duration patience = hasMetBoth ? CALL_TIMEOUT : FIRST_CONTACT;
-        return source.persist(0, new DescribeSite(), patience)
+        return source.persist(0, new DescribeSite(), patience, CALL_TIMEOUT)
                 .thenCompose(from -> {
                     mayHaveMoved = from.departure() != null;
-                    return target.persist(0, new DescribeSite(), patience).thenCompose(to -> {
+                    return target.persist(0, new DescribeSite(), patience, CALL_TIMEOUT).thenCompose(to -> {
                         long tookNanos = loop.nanoTime() - startNanos;
                         hasMetBoth = true;
                         return CompletableFuture.allOf(

@@ -48,10 +48,9 @@ final class SwitchoverCalls {
         }
     }
 
-    /** What the successor takes besides the keys. */
-    record Estate(Configuration configuration, SortedMap<String, User> users, List<RunningSchedule> running) {}
+    /** What the successor takes besides the keys. {@code running} has the collections of the schedules that are not paused. */
+    record Estate(Configuration configuration, SortedMap<String, User> users, List<String> running) {}
 
-    record RunningSchedule(String uri, ScheduleOptions options) {}
 
     /**
      * The source's row, from its pause on.

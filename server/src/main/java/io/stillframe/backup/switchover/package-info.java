@@ -12,7 +12,7 @@
  *
  * <ul>
  *   <li>The standby opens only on the word of a command that has seen step 3, and only if no pass was given up or overtaken.
- *   <li>The source keeps its history until the standby has opened. So the standby may give a relay up at any time before.
+ *   <li>The source keeps its keys as they are until the standby has opened. So the standby may give a relay up at any time before.
  *   <li>Each call names the state that it expects, so a late copy does nothing. None needs a permit, which would add a round trip to the pause.
  * </ul>
  *

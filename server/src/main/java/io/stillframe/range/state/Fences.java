@@ -231,11 +231,13 @@ public final class Fences {
         return covering(result, new Fence(job, span, timestamp, STANDING));
     }
 
-    /** Null if the job's fence was taken over. */
+    /** Null if the job's fence was taken over. Given a time, lifting the cluster's also ends the restore beneath it, in the same entry. */
     @Nullable
     Fences lift(long job, Span span, long visibleAt) {
         if (FenceToken.isOfCluster(job)) {
-            return withClusterFence(new Fence(job, span, 0, 0));
+            boolean begins = visibleAt != 0
+                    && fences.stream().anyMatch(fence -> fence.isOfCluster() && fence.stands() && fence.span().overlaps(span));
+            return (begins ? bornAt(visibleAt, span) : this).withClusterFence(new Fence(job, span, 0, 0));
         }
         List<Fence> result = new ArrayList<>();
         for (Fence fence : fences) {
@@ -247,6 +249,20 @@ public final class Fences {
                     concerned && fence.job() == job ? new Fence(job, fence.span(), fence.since(), visibleAt) : fence);
         }
         return covering(result, new Fence(job, span, 0, job == FenceToken.SUCCESSION ? visibleAt : 0));
+    }
+
+    /** Lifts every job's fence and the gate, and hides all earlier times. */
+    private Fences bornAt(long visibleAt, Span span) {
+        List<Fence> result = new ArrayList<>();
+        for (Fence fence : fences) {
+            if (fence.stands() && !fence.isOfCluster() && fence.span().overlaps(span)) {
+                result.add(new Fence(fence.job(), fence.span(), fence.since(), visibleAt));
+            } else if (fence.job() != FenceToken.SUCCESSION || !span.contains(fence.span())) {
+                result.add(fence);
+            }
+        }
+        result.add(new Fence(FenceToken.SUCCESSION, span, 0, visibleAt));
+        return new Fences(result);
     }
 
     /** Null if the cluster's fence has had a later token there. */

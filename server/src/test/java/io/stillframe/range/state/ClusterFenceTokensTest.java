@@ -1,5 +1,6 @@
 package io.stillframe.range.state;
 
+import io.stillframe.protocol.Response;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,6 +45,17 @@ class ClusterFenceTokensTest {
         assertThat(open.raise(CLOSE, Span.ALL, 400)).isNull();
         assertThat(closed.lift(PAUSE, Span.ALL, 0)).isNull();
         assertThat(open.all()).hasSize(1);
+    }
+
+    @Test
+    void oneEntryEndsTheRestoreBeneathItButALateCopyEndsNoOther() {
+        Fences born = requireNonNull(requireNonNull(closed.raise(7, Span.ALL, 300)).lift(OPEN, Span.ALL, 500));
+        assertThat(born.refusalOf(LOW, Request.LATEST)).isNull();
+        assertThat(born.refusalOf(LOW, 50)).isEqualTo(Response.Failure.NO_STATE_THEN);
+        assertThat(born.raise(7, Span.ALL, 600)).isNull();
+
+        Fences later = requireNonNull(requireNonNull(born.raise(8, Span.ALL, 600)).lift(OPEN, Span.ALL, 500));
+        assertThat(later.refusalOf(LOW, Request.LATEST)).isEqualTo(Fences.REFUSAL);
     }
 
     @Test
