@@ -8,6 +8,8 @@ import io.stillframe.client.ClientOptions;
 import io.stillframe.client.StillframeClient;
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Lifetime;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
@@ -16,7 +18,7 @@ import io.stillframe.protocol.Write;
 /**
  * The fault test's user of the Java client. It prints events of the record until its input is closed.
  *
- * <p>Arguments: ADDRESSES CERTS, and then "stream REGISTERS COUNTERS" or "flood KEYS VALUE_BYTES:OUTSTANDING_BYTES...".
+ * <p>Arguments: ADDRESSES CERTS, and then "stream REGISTERS COUNTERS", "pay STEMS" or "flood KEYS VALUE_BYTES:OUTSTANDING_BYTES...".
  * Lists have commas, and CERTS may be empty. On Linux, System.nanoTime is the recorder's monotonic clock.
  */
 final class JavaClient {
@@ -45,6 +47,8 @@ final class JavaClient {
         List<String> keys = List.of(arguments[3].split(","));
         if (arguments[2].equals("stream")) {
             stream(keys, List.of(arguments[4].split(",")));
+        } else if (arguments[2].equals("pay")) {
+            pay(keys);
         } else {
             flood(keys, List.of(arguments).subList(4, arguments.length));
         }
@@ -110,6 +114,70 @@ final class JavaClient {
             events.add(event);
             inFlight.release();
         });
+    }
+
+    /** Every write also increments a key of its own, its mark. */
+    private void pay(List<String> stems) throws Exception {
+        Key counter = Key.of("{counter}");
+        try (StillframeClient client = StillframeClient.connect(options, tls)) {
+            Thread transactions = Thread.ofPlatform().start(() -> runTransactions(client, stems));
+            while (!stopped) {
+                for (int i = 0; i < BURST; i++) {
+                    long turn = ++lastUnique;
+                    List<Step> steps = switch (i) {
+                        case 0 -> List.of(Step.put(
+                                Key.of(pick(stems) + "lease"), new byte[1], Lifetime.of(Duration.ofSeconds(1))));
+                        case 1, 2 -> List.of(new Step.Increment(counter, 1));
+                        default -> List.of(
+                                new Step.Increment(Key.of(pick(stems) + "account"), -turn),
+                                new Step.Increment(Key.of(pick(stems) + "account"), turn));
+                    };
+                    // Transactions that only increment are not ordered, so the counter's marks are in its group.
+                    boolean counts = steps.getFirst().key().equals(counter);
+                    sendMarked(client.async(), steps, (counts ? "{counter}" : pick(stems)) + turn, turn, counts);
+                }
+                printEvents();
+                Thread.sleep(2 * BURST_PAUSE_MILLIS);
+            }
+            transactions.join();
+            inFlight.acquire(IN_FLIGHT_MAX);
+        }
+    }
+
+    private void sendMarked(AsyncClient client, List<Step> steps, String mark, long turn, boolean counts)
+            throws InterruptedException {
+        inFlight.acquire();
+        List<Step> all = Stream.concat(steps.stream(), Stream.of(new Step.Increment(Key.of(mark), 1))).toList();
+        client.write(new Write(List.of(), all, false)).whenComplete((written, failure) -> {
+            Map<String, Object> event = new HashMap<>(Map.of("mark", mark, "turn", turn));
+            if (failure != null) {
+                event.put("error", describe(failure));
+            } else if (counts) {
+                event.put("count", Long.parseLong(new String(written.results().getFirst().value(), US_ASCII)));
+            }
+            events.add(event);
+            inFlight.release();
+        });
+    }
+
+    /** Each reads and scans slowly, so that a switchover falls into its middle. */
+    private void runTransactions(StillframeClient client, List<String> stems) {
+        for (long number = 0; !stopped; number++) {
+            String mark = pick(stems) + "run" + number;
+            try {
+                client.run(transaction -> {
+                    transaction.get(Key.of(stems.getLast() + "run"));
+                    LockSupport.parkNanos(Duration.ofMillis(BURST_PAUSE_MILLIS).toNanos());
+                    transaction.scan(Span.ofPrefix(Key.of(stems.getFirst() + "none")), 1);
+                    transaction.put(Key.of(stems.getLast() + "run"), mark.getBytes(US_ASCII));
+                    transaction.increment(Key.of(mark), 1);
+                    return mark;
+                });
+                events.add(Map.of("mark", mark));
+            } catch (StillframeException failure) {
+                events.add(Map.of("mark", mark, "error", describe(failure)));
+            }
+        }
     }
 
     private void flood(List<String> keys, List<String> clients) throws Exception {

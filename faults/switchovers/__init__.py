@@ -1,0 +1,1 @@
+"""Switchovers between two clusters, while the command and nodes are killed."""

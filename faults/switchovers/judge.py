@@ -1,0 +1,73 @@
+"""No timestamp survives a switchover, so the record is judged by values."""
+
+import copy
+import dataclasses
+from collections.abc import Callable
+
+APPLIED = "applied"
+UNKNOWN = "UNKNOWN"
+# How often a write with this outcome may have been applied.
+TIMES = {APPLIED: [1], UNKNOWN: [0, 1]}
+
+
+@dataclasses.dataclass
+class Write:
+    mark: str
+    # APPLIED, or an error's code.
+    outcome: str
+    follows: bool
+
+
+@dataclasses.dataclass
+class Record:
+    writes: list[Write] = dataclasses.field(default_factory=list)
+    # The Java client's, in the order of asking. Each is what an increment of one key returned.
+    counts: list[int] = dataclasses.field(default_factory=list)
+    # How many writes had ended before the first fault.
+    calm: int = 0
+    stored: dict[str, int] = dataclasses.field(default_factory=dict)
+    balance: int = 0
+    fingerprints: dict[str, str] = dataclasses.field(default_factory=dict)
+
+
+def violations(record: Record) -> list[str]:
+    found = [f"{write.mark} was applied {times} times, and its client was told {write.outcome}"
+             for write in record.writes
+             if (times := record.stored.get(write.mark, 0)) not in TIMES.get(write.outcome, [0])]
+    found += [f"{write.mark} failed with {write.outcome} before any fault"
+              for write in record.writes[:record.calm] if write.follows and write.outcome != APPLIED]
+    if record.counts != sorted(set(record.counts)):
+        found.append("one client's increments took effect out of order")
+    if record.balance != 0:
+        found.append(f"the accounts add up to {record.balance}")
+    if len(set(record.fingerprints.values())) != 1:
+        found.append(f"the fingerprints differ: {record.fingerprints}")
+    return found
+
+
+def _first(record: Record, applied: bool, follows: bool) -> Write:
+    return next(write for write in record.writes
+                if write.follows == follows and write.outcome != UNKNOWN and (write.outcome == APPLIED) == applied)
+
+
+def _fail_in_calm(record: Record) -> None:
+    _first(record, applied=True, follows=True).outcome = UNKNOWN
+
+
+PLANTS: dict[str, Callable[[Record], object]] = {
+    "a lost write": lambda record: record.stored.pop(_first(record, applied=True, follows=False).mark),
+    "a doubled write": lambda record: record.stored.update({_first(record, applied=True, follows=True).mark: 2}),
+    "a refused write": lambda record: record.stored.update({_first(record, applied=False, follows=False).mark: 1}),
+    "a failure without a fault": _fail_in_calm,
+    "a wrong order": lambda record: record.counts.reverse(),
+}
+
+
+def uncaught(record: Record) -> list[str]:
+    missed = []
+    for name, plant in PLANTS.items():
+        spoilt = copy.deepcopy(record)
+        plant(spoilt)
+        if not violations(spoilt):
+            missed.append(name)
+    return missed

@@ -1,0 +1,175 @@
+"""The two clusters, their clients, and the faults."""
+
+import contextlib
+import itertools
+import random
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from faults.recorder.java import JavaClient
+from faults.switchovers.judge import APPLIED, UNKNOWN, Record, Write
+from harness import resp
+from harness.cluster import PORTS_PER_NODE, Node, loopback_addresses
+from harness.command_line import CommandLine
+from harness.waits import Failed, wait_until
+
+NODES = 3
+STEMS = [f"{letter}/" for letter in "bdfhkmpr"]
+# The first words of the command's lines.
+STEPS = ("relaying the source", "pausing", "relaying the last", "committing", "opening", "backing up",
+         "taking", "making")
+BLOWS = ("kill the command", "kill the command", "freeze the command", "kill a leader", "freeze a node",
+         "kill a cluster")
+COMMANDS_MAX = 6
+COMMAND_SECONDS = 300
+FAULT_SECONDS = 7
+TRAFFIC_SECONDS = 3
+KEYS_PER_READ = 500
+
+
+class Site:
+    def __init__(self, program: str, folder: Path, port: int, certs: Path) -> None:
+        self.cli = CommandLine(program, loopback_addresses(port, NODES), certs, seconds_max=COMMAND_SECONDS)
+        options = ["--join", ",".join(self.cli.addresses), "--memory", "256MiB", "--certs", certs]
+        self.nodes = [Node(program, folder / str(number), address, options)
+                      for number, address in enumerate(self.cli.addresses)]
+
+    def leader(self) -> Node:
+        status = self.cli("status")
+        [address] = [node["addr"] for node in status["nodes"] if node["id"] == status["meta_leader"]]
+        return self.nodes[self.cli.addresses.index(address)]
+
+    def is_whole(self) -> bool:
+        with contextlib.suppress(Failed):
+            return len(self.cli.live_nodes()) == NODES
+        return False
+
+
+class Sites(contextlib.ExitStack):
+    def __init__(self, program: str, folder: Path, port: int) -> None:
+        super().__init__()
+        self._record = Record()
+        self._counts: dict[int, int] = {}
+        self._certs = folder / "certs"
+        self._collection = [folder / "collection", "--key-file", folder / "key"]
+        CommandLine(program).offline("backup", "new-key", folder / "key")
+        CommandLine(program).offline("cert", "create", "--dir", self._certs, "--hosts", "127.0.0.1")
+        CommandLine(program).offline("cert", "create", "--dir", self._certs, "--user", "payer")
+        self._source = Site(program, folder / "a", port, self._certs)
+        self._standby = Site(program, folder / "b", port + NODES * PORTS_PER_NODE, self._certs)
+
+    def __enter__(self) -> "Sites":
+        with contextlib.ExitStack() as starting:
+            for node in self._source.nodes + self._standby.nodes:
+                starting.enter_context(node)
+            cli = self._source.cli
+            cli("init")
+            cli("range", "split", *STEMS)
+            cli("user", "set", "payer", *itertools.chain.from_iterable(("--write", stem) for stem in STEMS))
+            cli("schedule", "create", *self._collection, "--full", "@yearly", "--continuous")
+            wait_until("the first full", lambda: int(cli("schedule", "list")["schedules"][0]["last_success"]) > 0)
+            self._standby.cli("init", "--restore", *self._collection, "--follow", "--detach")
+            self.push(starting.pop_all())
+        return self
+
+    @contextlib.contextmanager
+    def traffic(self) -> Iterator[None]:
+        stop = threading.Event()
+        threads = [threading.Thread(target=self._write_by_redis, args=(site, stop))
+                   for site in (self._source, self._standby)]
+        with JavaClient(self._source.cli, self._on_event, "pay", ",".join(STEMS)):
+            wait_until("the Java client's first write", lambda: bool(self._counts))
+            for thread in threads:
+                thread.start()
+            try:
+                yield
+            finally:
+                stop.set()
+                for thread in threads:
+                    thread.join()
+
+    def end_calm(self) -> None:
+        self._record.calm = len(self._record.writes)
+
+    def switch_over(self, step: str | None = None, blow: str | None = None) -> None:
+        site = random.choice([self._source, self._standby])
+        leader = site.leader()
+        print(f"{blow} ({'source' if site is self._source else 'standby'}), {step}" if blow else "no fault", flush=True)
+        cli = self._source.cli
+        words = [cli.program, "switchover", "--to", ",".join(self._standby.cli.addresses), *cli.cluster_options()]
+        for _ in range(COMMANDS_MAX if blow else 1):
+            with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as command:
+                for line in command.stdout or []:
+                    if step and blow and step in line:
+                        self._strike(blow, command, site, leader)
+                        step = None
+                    if not line.startswith(" "):
+                        print(" ", line.strip(), flush=True)
+            if command.returncode == 0:
+                self._source, self._standby = self._standby, self._source
+                wait_until("every node", lambda: self._source.is_whole() and self._standby.is_whole())
+                time.sleep(TRAFFIC_SECONDS)
+                return
+            time.sleep(random.choice([0, FAULT_SECONDS]))
+        raise Failed("the switchover does not end")
+
+    def finish(self) -> Record:
+        record, cli = self._record, self._source.cli
+        record.counts = [count for _, count in sorted(self._counts.items())]
+        record.stored = self._read([write.mark for write in record.writes])
+        record.balance = sum(self._read([stem + "account" for stem in STEMS]).values())
+        live = cli("fingerprint")
+        wait_until("a backup of the last write",
+                   lambda: int(cli("schedule", "list")["schedules"][0]["last_success"]) >= int(live["as_of"]))
+        saved = cli.offline("fingerprint", *self._collection, "--as-of", live["as_of"])
+        record.fingerprints = {"live": live["fingerprint"], "saved": saved["fingerprint"]}
+        return record
+
+    def _strike(self, blow: str, command: subprocess.Popen[str], site: Site, leader: Node) -> None:
+        if blow == "kill the command":
+            command.kill()
+        elif blow.startswith("freeze"):
+            frozen = command if blow == "freeze the command" else random.choice(site.nodes)
+            frozen.send_signal(signal.SIGSTOP)
+            time.sleep(FAULT_SECONDS)
+            frozen.send_signal(signal.SIGCONT)
+        else:
+            killed = site.nodes if blow == "kill a cluster" else [leader]
+            for node in killed:
+                node.stop()
+            time.sleep(FAULT_SECONDS)
+            for node in killed:
+                node.start()
+
+    def _read(self, keys: list[str]) -> dict[str, int]:
+        found = {}
+        for first in range(0, len(keys), KEYS_PER_READ):
+            some = keys[first:first + KEYS_PER_READ]
+            [values] = resp.ask(self._source.nodes[0].redis_address, resp.tls_context(self._certs), [["MGET", *some]])
+            found |= {key: int(value) for key, value in zip(some, values) if value is not None}
+        return found
+
+    def _on_event(self, event: dict[str, Any]) -> None:
+        self._record.writes.append(Write(event["mark"], event.get("error", APPLIED).split()[0], follows=True))
+        if "count" in event:
+            self._counts[event["turn"]] = event["count"]
+
+    def _write_by_redis(self, site: Site, stop: threading.Event) -> None:
+        """As a named user, which the standby has only once a switchover has brought it."""
+        tls = resp.tls_context(self._certs, "user.payer")
+        for number in itertools.count():
+            if stop.wait(0.05):
+                return
+            mark = f"{random.choice(STEMS)}{site.cli.addresses[0]}-{number}"
+            outcome = UNKNOWN
+            with contextlib.suppress(OSError, EOFError):
+                with contextlib.closing(resp.Connection(random.choice(site.nodes).redis_address, tls)) as connection:
+                    connection.send([["INCR", mark]])
+                    reply = connection.receive()
+                    outcome = reply.split()[0] if isinstance(reply, resp.Error) else APPLIED
+            self._record.writes.append(Write(mark, outcome, follows=False))
