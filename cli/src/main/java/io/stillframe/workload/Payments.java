@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 final class Payments {
     /** A caller that is unsure sends its payment again, and the store must then turn it down. */
     private static final int DELETE_TRIES_MAX = 3;
+
     private static final int ONE_INSERT_REPEATED_IN = 16;
 
     private static final int REMEMBERED_MAX = 1 << 18;
@@ -56,7 +57,10 @@ final class Payments {
                                     || !Arrays.equals(found.value(), valueOf(payment))) {
                                 throw new WrongAnswer(key, "has lost its version from " + payment.timestamp());
                             }
-                            return delete(driver, new Payment(payment.account(), payment.writeId(), found.timestamp()), triesLeft - 1);
+                            return delete(
+                                    driver,
+                                    new Payment(payment.account(), payment.writeId(), found.timestamp()),
+                                    triesLeft - 1);
                         }));
     }
 

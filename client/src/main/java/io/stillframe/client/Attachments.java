@@ -1,11 +1,11 @@
 package io.stillframe.client;
 
-import io.stillframe.protocol.Key;
-import io.stillframe.protocol.Span;
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.FindSuccessor;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Origin;
+import io.stillframe.protocol.Span;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -148,7 +148,12 @@ final class Attachments implements Pause.Owner {
             expected = next;
             keepForAWhile(next);
             Dispatcher dispatcher = next.dispatcher();
-            if (attachment.dispatcher().routes.overlapping(Span.ALL, FEW_ROUTES + 1).size() > FEW_ROUTES) {
+            if (attachment
+                            .dispatcher()
+                            .routes
+                            .overlapping(Span.ALL, FEW_ROUTES + 1)
+                            .size()
+                    > FEW_ROUTES) {
                 dispatcher.locator.fetchAll().thenRun(dispatcher.nodes::connectToAll);
             } else {
                 dispatcher.locator.findMoved(probed, () -> true).thenRun(dispatcher.nodes::connectToAll);

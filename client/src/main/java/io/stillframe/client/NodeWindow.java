@@ -195,7 +195,10 @@ final class NodeWindow {
         long limitNanos =
                 nowNanos - shedNanos < QUIET_NANOS ? Math.min(patienceNanos, SHORT_WAIT_NANOS) : patienceNanos;
         long waitedNanos = nowNanos - operation.startNanos;
-        if (waitedNanos < limitNanos || waitedNanos > lastRefusalNanos(patienceNanos) || operation.isUnsettled() || dispatcher.pause.isRecent(nowNanos)) {
+        if (waitedNanos < limitNanos
+                || waitedNanos > lastRefusalNanos(patienceNanos)
+                || operation.isUnsettled()
+                || dispatcher.pause.isRecent(nowNanos)) {
             return false;
         }
         boolean waitedForNode = !operation.awaitsKeys() && nowNanos - operation.readyNanos >= limitNanos;

@@ -1,10 +1,10 @@
 package io.stillframe.client;
 
-import io.stillframe.protocol.Key;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.FindSuccessor.Successor;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.runtime.Futures;

@@ -1,7 +1,5 @@
 package io.stillframe.backup;
 
-import io.stillframe.protocol.Condition;
-import io.stillframe.protocol.Response;
 import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.TestCluster.key;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,10 +16,12 @@ import io.stillframe.backup.switchover.Switchover.Step;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.net.Network;
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
@@ -143,10 +143,13 @@ class SwitchoverTest extends ClusterFixture {
                 new Request.Attempt(3, 1, 1, now, 0, new long[0], watching),
                 plain,
                 attempt(2, now, key(1001), Key.of("elsewhere")));
-        List<Response> answers = attempts.stream().map(attempt -> cluster.await(() -> raw.send(attempt))).toList();
+        List<Response> answers = attempts.stream()
+                .map(attempt -> cluster.await(() -> raw.send(attempt)))
+                .toList();
 
         switchOver(cluster, standby);
-        assertThat(attempts.stream().map(attempt -> cluster.await(() -> raw.send(attempt)))).isEqualTo(answers);
+        assertThat(attempts.stream().map(attempt -> cluster.await(() -> raw.send(attempt))))
+                .isEqualTo(answers);
     }
 
     @Test

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 class SwitchoverSimulationTest {
     @Test
     void noSwitchoverLosesOrDoublesAWrite() {
-        assertThat(Scenario.SWITCHOVER.eventsOfFirst(1))
-                .contains("switchovers");
+        assertThat(Scenario.SWITCHOVER.eventsOfFirst(1)).contains("switchovers");
     }
 }

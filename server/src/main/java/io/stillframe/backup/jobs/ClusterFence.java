@@ -52,7 +52,8 @@ public final class ClusterFence {
             @Nullable Successor destination,
             @Nullable Closed closed,
             long reopenedAt,
- long bornAt, boolean settled) {
+            long bornAt,
+            boolean settled) {
         static final Row FIRST = new Row(0, false, null, null, 0, 0, true);
 
         boolean stands() {
@@ -227,7 +228,8 @@ public final class ClusterFence {
     private CompletableFuture<Void> walk(Row row, CompletableFuture<Void> settled) {
         Fence fence = new Fence(term.sender(), row.token());
         SpanWalk.Step step = row.stands() ? fence::raise : span -> fence.lift(span, row.bornAt());
-        return SpanWalk.over(term.cluster().loop(), Span.ALL, term.leader().routes(Span.ALL), step, settled::isDone, RANGES_AT_ONCE);
+        return SpanWalk.over(
+                term.cluster().loop(), Span.ALL, term.leader().routes(Span.ALL), step, settled::isDone, RANGES_AT_ONCE);
     }
 
     private void noteSettled(Row row) {

@@ -3,8 +3,6 @@ package io.stillframe.backup.switchover;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.access.User;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.backup.api.RecoveryCalls;
@@ -28,7 +26,6 @@ import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
@@ -282,7 +279,6 @@ final class Arrivals {
         }
         return term.cluster()
                 .callLeader(new ScheduleCalls.ResumeSchedule(own.schedule(), true, true))
-                
                 .thenApply(_ -> update(row, other -> !other.equals(owed), false));
     }
 

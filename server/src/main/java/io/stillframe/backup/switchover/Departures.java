@@ -110,8 +110,8 @@ final class Departures {
                         coordinator.configuration(),
                         term.leader().settings().users(),
                         all.stream()
-                                .filter(schedule -> !schedule.paused()
-                                        || owed.get().contains(schedule.uri()))
+                                .filter(schedule ->
+                                        !schedule.paused() || owed.get().contains(schedule.uri()))
                                 .map(ScheduleInfo::uri)
                                 .toList()));
     }

@@ -151,14 +151,15 @@ public final class Switchover {
         return source.persist(0, new DescribeSite(), patience, CALL_TIMEOUT)
                 .thenCompose(from -> {
                     mayHaveMoved = from.departure() != null;
-                    return target.persist(0, new DescribeSite(), patience, CALL_TIMEOUT).thenCompose(to -> {
-                        long tookNanos = loop.nanoTime() - startNanos;
-                        hasMetBoth = true;
-                        return CompletableFuture.allOf(
-                                        source.learn(from.self().addresses()),
-                                        target.learn(to.self().addresses()))
-                                .thenCompose(_ -> goOn(from, to, tookNanos));
-                    });
+                    return target.persist(0, new DescribeSite(), patience, CALL_TIMEOUT)
+                            .thenCompose(to -> {
+                                long tookNanos = loop.nanoTime() - startNanos;
+                                hasMetBoth = true;
+                                return CompletableFuture.allOf(
+                                                source.learn(from.self().addresses()),
+                                                target.learn(to.self().addresses()))
+                                        .thenCompose(_ -> goOn(from, to, tookNanos));
+                            });
                 })
                 .exceptionallyCompose(this::afterSetback);
     }

@@ -3,7 +3,6 @@ package io.stillframe.backup.switchover;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.stillframe.access.User;
 import io.stillframe.archive.format.Configuration;
-import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.backup.jobs.Relays;
 import io.stillframe.backup.work.Location;
 import io.stillframe.history.Birth;
@@ -50,7 +49,6 @@ final class SwitchoverCalls {
 
     /** What the successor takes besides the keys. {@code running} has the collections of the schedules that are not paused. */
     record Estate(Configuration configuration, SortedMap<String, User> users, List<String> running) {}
-
 
     /**
      * The source's row, from its pause on.

@@ -1,7 +1,7 @@
 package io.stillframe.range.serve;
 
-import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Request;
@@ -70,10 +70,12 @@ record LagScreen(ClusterClock clock, ReplicaTable replicas, ReadPath reads, Wait
                             goOn.run();
                         }
                     },
-                    // Only the log may say that a write is turned away for good, since an earlier attempt may have been applied.
-                    outcome -> reply.accept(FailureKind.CLUSTER_CLOSED.matches(outcome.toResponse())
-                            ? new WriteOutcome.Answer(FailureKind.CLUSTER_PAUSED.failure())
-                            : outcome));
+                    // Only the log may say that a write is turned away for good, since an earlier attempt may have been
+                    // applied.
+                    outcome -> reply.accept(
+                            FailureKind.CLUSTER_CLOSED.matches(outcome.toResponse())
+                                    ? new WriteOutcome.Answer(FailureKind.CLUSTER_PAUSED.failure())
+                                    : outcome));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.stillframe.range.serve;
 
-import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;

@@ -236,7 +236,10 @@ public final class Fences {
     Fences lift(long job, Span span, long visibleAt) {
         if (FenceToken.isOfCluster(job)) {
             boolean begins = visibleAt != 0
-                    && fences.stream().anyMatch(fence -> fence.isOfCluster() && fence.stands() && fence.span().overlaps(span));
+                    && fences.stream()
+                            .anyMatch(fence -> fence.isOfCluster()
+                                    && fence.stands()
+                                    && fence.span().overlaps(span));
             return (begins ? bornAt(visibleAt, span) : this).withClusterFence(new Fence(job, span, 0, 0));
         }
         List<Fence> result = new ArrayList<>();

@@ -1,12 +1,12 @@
 package io.stillframe.range.state;
 
-import io.stillframe.protocol.Response;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import org.junit.jupiter.api.Test;
 
@@ -49,12 +49,14 @@ class ClusterFenceTokensTest {
 
     @Test
     void oneEntryEndsTheRestoreBeneathItButALateCopyEndsNoOther() {
-        Fences born = requireNonNull(requireNonNull(closed.raise(7, Span.ALL, 300)).lift(OPEN, Span.ALL, 500));
+        Fences born =
+                requireNonNull(requireNonNull(closed.raise(7, Span.ALL, 300)).lift(OPEN, Span.ALL, 500));
         assertThat(born.refusalOf(LOW, Request.LATEST)).isNull();
         assertThat(born.refusalOf(LOW, 50)).isEqualTo(Response.Failure.NO_STATE_THEN);
         assertThat(born.raise(7, Span.ALL, 600)).isNull();
 
-        Fences later = requireNonNull(requireNonNull(born.raise(8, Span.ALL, 600)).lift(OPEN, Span.ALL, 500));
+        Fences later =
+                requireNonNull(requireNonNull(born.raise(8, Span.ALL, 600)).lift(OPEN, Span.ALL, 500));
         assertThat(later.refusalOf(LOW, Request.LATEST)).isEqualTo(Fences.REFUSAL);
     }
 

@@ -236,7 +236,10 @@ final class Payers {
                     .thenCompose(seen -> Futures.delay(loop, delay)
                             .thenCompose(_ -> write(
                                     swapped,
-                                    List.of(seen.isLive() && simulator.chance(0.5) ? new Condition.UnchangedSince(swapped, seen.timestamp()) : new Condition.HasVersion(swapped, seen.timestamp())),
+                                    List.of(
+                                            seen.isLive() && simulator.chance(0.5)
+                                                    ? new Condition.UnchangedSince(swapped, seen.timestamp())
+                                                    : new Condition.HasVersion(swapped, seen.timestamp())),
                                     new Step.Increment(swapped, 1)))
                             .thenAccept(written -> {
                                 if (written.applied()) {
