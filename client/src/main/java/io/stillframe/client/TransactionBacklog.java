@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.Queue;
 
 /**
- * Judges whether the transactions that {@link TransactionOrder} holds back are made faster than they end. They go one
+ * Judges whether the transactions that {@link KeyQueues} hold back are made faster than they end. They go one
  * after another, so no {@link NodeWindow} sees their backlog: each node answers all that it is sent.
  *
  * <p>It goes by the best pace of several periods, and only an answer ends a period. So a failover, however long, is one

@@ -5,11 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.KeyLines;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Write;
@@ -18,7 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * heard on that connection, will have passed its expiry by the write's deadline: nothing can land after its caller has
  * been told UNKNOWN. A retry keeps the expiry, since receipts go by it.
  *
- * <p>A write across groups is in the queues of its anchor's group only. For its other keys see {@link TransactionOrder}.
+ * <p>{@link KeyQueues} says when a write must instead wait for an earlier one's answer.
  */
 final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>> {
     private static final long[] NOTHING = {};
@@ -48,26 +46,31 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     private static final Duration PAUSE_FOR_A_CLOCK = Duration.ofMillis(100);
 
-    final List<Session.Place> places = new ArrayList<>(1);
+    /** Where it stands with the client's other writes of its keys. */
+    private enum State {
+        /** It may be sent once those before it are leading. */
+        FOLLOWING,
+        /** It waits for the answer to an earlier write. */
+        BLOCKED,
+        /** Its attempt is expected to be applied, so later writes may be sent behind it. */
+        LEADING,
+        /** It was sent behind an attempt that has come to nothing, so its refusal is no news. */
+        DOOMED,
+        /** An attempt has come to nothing, and none is sent behind the next. */
+        ALONE
+    }
+
     final boolean crossesGroups;
+    private final List<KeyQueues.Place> places = new ArrayList<>(1);
     private final Write write;
     private final Session session;
-    private final boolean ordered;
-    private @Nullable Map<Key, Boolean> uses;
-    private Map<Key, Boolean> unqueuedUses = Map.of();
 
-    /** Until it has no earlier transaction to wait for, or as a transaction no earlier write. */
-    private boolean mayBeBlocked;
+    /** Only a proxy's transaction has this, in place of {@link #places}. */
+    private final @Nullable ProxyTurn turn;
 
-    private boolean blocked;
+    private State state = State.FOLLOWING;
     private boolean inBacklog;
     private @Nullable List<WriteOperation<?>> blocking;
-
-    private KeyLines.@Nullable Place placeInLines;
-    private boolean waitsInLines;
-
-    /** Its anchor's range when it took that place. */
-    private @Nullable Span linedUpIn;
 
     /** It gets these with its first attempt. */
     private Session.@Nullable Lane lane;
@@ -80,11 +83,6 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     private long firstSentAt;
 
-    /** The attempt in flight is expected to be applied, so later writes may be sent behind it. */
-    private boolean promising;
-
-    private boolean retryingAlone;
-
     /**
      * Nobody may change the write's arrays, even after its future has completed.
      *
@@ -95,48 +93,35 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
         this.write = write;
         this.session = dispatcher.session;
         this.crossesGroups = write.crossesGroups();
-        this.ordered = ordersTransactions || !crossesGroups;
-    }
-
-    /** See {@link TransactionOrder#usesOf}. */
-    Map<Key, Boolean> uses() {
-        if (uses == null) {
-            uses = TransactionOrder.usesOf(write);
-        }
-        return uses;
-    }
-
-    /** Those of a transaction's uses for which it is in no key's queue. */
-    Map<Key, Boolean> unqueuedUses() {
-        return unqueuedUses;
+        this.turn = crossesGroups && !ordersTransactions ? new ProxyTurn(this, write) : null;
     }
 
     @Override
     void onStarted() {
-        if (!crossesGroups) {
-            write.conditions().forEach(condition -> queueFor(condition.key()));
-            write.steps().forEach(step -> queueFor(step.key()));
-        } else if (ordered) {
-            unqueuedUses = new HashMap<>();
-            uses().forEach((used, onlyAdds) -> {
-                if (!onlyAdds && write.scans().isEmpty() && used.isInGroupOf(key)) {
-                    queueFor(used);
-                } else {
-                    unqueuedUses.put(used, onlyAdds);
-                }
+        if (write.conditions().isEmpty() && write.steps().size() == 1 && !crossesGroups) {
+            places.add(session.queues.join(this, key, write.steps().getFirst() instanceof Step.Increment, true));
+        } else if (turn == null) {
+            onlyAddsByKey().forEach((used, onlyAdds) -> {
+                boolean atAnchor = !crossesGroups || (write.scans().isEmpty() && used.isInGroupOf(key));
+                places.add(session.queues.join(this, used, onlyAdds, atAnchor));
             });
-            session.transactions.add(this);
         }
-        boolean followsTransaction = transactionAhead() != null;
-        if (followsTransaction) {
+        if (transactionAhead() != null) {
             joinBacklog();
         }
-        mayBeBlocked = followsTransaction || !session.transactions.isEmpty();
+    }
+
+    /** Any condition depends on the order, even a lower bound. */
+    private Map<Key, Boolean> onlyAddsByKey() {
+        Map<Key, Boolean> uses = new LinkedHashMap<>();
+        write.conditions().forEach(condition -> uses.put(condition.key(), false));
+        write.steps().forEach(step -> uses.merge(step.key(), step instanceof Step.Increment, Boolean::logicalAnd));
+        return uses;
     }
 
     /** An unfinished transaction that is before it in some key's queue. */
     private @Nullable WriteOperation<?> transactionAhead() {
-        for (Session.Place place : places) {
+        for (KeyQueues.Place place : places) {
             WriteOperation<?> ahead = place.transactionAhead();
             if (ahead != null) {
                 return ahead;
@@ -196,7 +181,7 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     @Override
     Operation<T> copyFor(Dispatcher next) {
-        return new WriteOperation<>(next, write, ordered, toResult);
+        return new WriteOperation<>(next, write, turn == null, toResult);
     }
 
     @Override
@@ -206,9 +191,9 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
         }
         // It can name only writes of its own lane, so it waits while those before it are in several.
         Session.Lane followed = followedLane();
-        for (Session.Place place : places) {
-            if (place.earlier != null && (!place.earlier.write.promising || place.earlier.write.lane != followed)) {
-                retryingAlone = false;
+        for (KeyQueues.Place place : places) {
+            if (place.earlier != null && (place.earlier.write.state != State.LEADING || place.earlier.write.lane != followed)) {
+                state = state == State.ALONE ? State.FOLLOWING : state;
                 return true;
             }
         }
@@ -217,41 +202,24 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     @Override
     boolean awaitsItsTurn() {
-        return !isFinished() && !mayStillLand() && (blocked || transactionAhead() != null);
+        return !isFinished() && !mayStillLand() && (state == State.BLOCKED || transactionAhead() != null);
     }
 
     @Override
     boolean awaitsKeys() {
-        return blocked || waitsInLines || transactionAhead() != null;
+        return state == State.BLOCKED || (turn != null && turn.isAwaited()) || transactionAhead() != null;
     }
 
     /** A write that may have been applied does not wait, since it must learn its outcome in time. */
     @Override
     boolean takeTurn(CachedRange range) {
-        if (!crossesGroups || isUnsettled()) {
-            return true;
-        }
-        if (placeInLines != null && range.span.equals(linedUpIn)) {
-            return placeInLines.hasTurn();
-        }
-        leaveLines();
-        linedUpIn = range.span;
-        placeInLines = dispatcher.lines.join(serial, KeyLines.heldAlone(write, range.span), this::onKeysFree);
-        if (placeInLines.hasTurn()) {
-            return true;
-        }
-        problem = "another transaction held some of its keys";
-        waitsInLines = dispatcher.inLines.tryTake(bytes);
-        if (!waitsInLines) {
-            fail(ErrorCode.OVERLOADED, "too many transactions are waiting for keys; wait for some answers");
-        }
-        return false;
+        return turn == null || isUnsettled() || turn.take(range);
     }
 
     /** Each of a proxy's callers sends one at a time on a key, so they need no refusal to slow down. */
     @Override
     List<Step> contendingSteps() {
-        return ordered ? List.of() : write.steps();
+        return turn == null ? List.of() : write.steps();
     }
 
     @Override
@@ -261,59 +229,38 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     @Override
     void endTurn() {
-        if (!waitsInLines) {
-            leaveLines();
+        if (turn != null && !turn.isAwaited()) {
+            turn.end();
         }
     }
 
     @Override
     void markStuck() {
-        if (placeInLines != null) {
-            placeInLines.markStuck();
+        if (turn != null) {
+            turn.markStuck();
         }
     }
 
-    private void leaveLines() {
-        KeyLines.Place left = placeInLines;
-        placeInLines = null;
-        endWaitInLines();
-        if (left != null) {
-            left.leave();
-        }
-    }
-
-    private void endWaitInLines() {
-        if (waitsInLines) {
-            waitsInLines = false;
-            dispatcher.inLines.release(bytes);
-        }
-    }
-
-    private void onKeysFree() {
-        endWaitInLines();
+    void onKeysFree() {
         readyNanos = dispatcher.loop.nanoTime();
         wake();
     }
 
     private boolean isBlocked() {
-        if (mayBeBlocked && !blocked) {
-            WriteOperation<?> blocker = session.transactions.blockerOf(this);
-            if (blocker == null) {
-                blocker = session.blockerOf(this);
-            }
-            if (blocker == null) {
-                mayBeBlocked = false;
-            } else {
+        for (int i = 0; i < places.size() && state != State.BLOCKED; i++) {
+            WriteOperation<?> blocker = session.queues.blockerOf(places.get(i));
+            if (blocker != null) {
                 blocker.block(this);
             }
         }
-        return blocked;
+        return state == State.BLOCKED;
     }
 
     private void block(WriteOperation<?> later) {
         blocking = blocking == null ? new ArrayList<>(1) : blocking;
         blocking.add(later);
-        later.blocked = true;
+        later.doomFollowers();
+        later.state = State.BLOCKED;
         later.joinBacklog();
     }
 
@@ -346,7 +293,7 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
     }
 
     private Session.@Nullable Lane followedLane() {
-        for (Session.Place place : places) {
+        for (KeyQueues.Place place : places) {
             if (place.earlier != null) {
                 return place.earlier.write.lane;
             }
@@ -356,19 +303,21 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     @Override
     void onSent() {
-        promising = !retryingAlone;
-        if (promising) {
+        if (state != State.ALONE) {
+            state = State.LEADING;
             wakeFollowers();
         }
     }
 
     @Override
     void onRetry() {
-        retryingAlone = true;
-        if (promising) {
-            doomFollowers();
-        }
-        // With no attempt unaccounted for, the write is as good as new, and gets the time from its next node.
+        doomFollowers();
+        state = state == State.BLOCKED ? state : State.ALONE;
+        forgetExpiryIfSettled();
+    }
+
+    /** With no attempt unaccounted for, the write is as good as new, and gets the time from its next node. */
+    private void forgetExpiryIfSettled() {
         if (!isUnsettled()) {
             issuedAt = NOT_ISSUED;
         }
@@ -378,6 +327,12 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
     void onRefused(Response.Failure failure) {
         switch (failure.code()) {
             case OUT_OF_ORDER -> {
+                if (state == State.DOOMED) {
+                    forgetExpiryIfSettled();
+                    state = State.FOLLOWING;
+                    wake();
+                    return;
+                }
                 // A transaction may take long without being refused, and until it ends another attempt would fare no
                 // better.
                 WriteOperation<?> ahead = transactionAhead();
@@ -440,35 +395,26 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
         } else {
             dispatcher.reportDelay(this, this);
         }
-        places.forEach(session::leave);
-        leaveLines();
-        wakeFollowers();
-        if (crossesGroups && ordered) {
-            session.transactions.remove(this);
+        places.forEach(session.queues::leave);
+        if (turn != null) {
+            turn.end();
         }
+        wakeFollowers();
         if (inBacklog) {
             dispatcher.transactionBacklog.remove(startNanos, /* wasSent= */ lane != null);
         }
         if (blocking != null) {
             for (WriteOperation<?> later : blocking) {
-                later.blocked = false;
-                later.retryingAlone = false;
+                later.state = State.FOLLOWING;
                 later.onKeysFree();
             }
-        }
-    }
-
-    private void queueFor(Key named) {
-        Session.Place place = session.enqueue(this, named);
-        if (place != null) {
-            places.add(place);
         }
     }
 
     private long[] follows() {
         long[] sequences = NOTHING;
         int count = 0;
-        for (Session.Place place : places) {
+        for (KeyQueues.Place place : places) {
             if (place.earlier != null) {
                 sequences = count == 0 ? new long[places.size()] : sequences;
                 sequences[count++] = place.earlier.write.sequence;
@@ -478,7 +424,7 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
     }
 
     private void wakeFollowers() {
-        for (Session.Place place : places) {
+        for (KeyQueues.Place place : places) {
             if (place.later != null && !place.later.write.isInFlight()) {
                 WriteOperation<?> later = place.later.write;
                 long freeNanos = crossesGroups ? dispatcher.loop.nanoTime() : readyNanos;
@@ -490,12 +436,15 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     /** Without this, new writes would keep being sent behind doomed ones, and each would need two attempts. */
     private void doomFollowers() {
-        promising = false;
+        if (state != State.LEADING) {
+            return;
+        }
+        state = State.DOOMED;
         Queue<WriteOperation<?>> doomed = new ArrayDeque<>(List.of(this));
         while (!doomed.isEmpty()) {
-            for (Session.Place place : doomed.remove().places) {
-                if (place.later != null && place.later.write.promising) {
-                    place.later.write.promising = false;
+            for (KeyQueues.Place place : doomed.remove().places) {
+                if (place.later != null && place.later.write.state == State.LEADING) {
+                    place.later.write.state = State.DOOMED;
                     doomed.add(place.later.write);
                 }
             }

@@ -69,8 +69,8 @@ final class Coordinator {
     }
 
     /** Any thread. */
-    void begin(Request.Attempt attempt, Consumer<Response> reply, Runnable letFollow) {
-        Transaction transaction = new Transaction(this, attempt, reply, letFollow);
+    void begin(Request.Attempt attempt, Consumer<Response> reply, Followers.Place place) {
+        Transaction transaction = new Transaction(this, attempt, reply, place);
         loop.execute(() -> {
             unanswered.add(transaction);
             sweepSoon();

@@ -1,5 +1,7 @@
 package io.stillframe.range.txn;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.KeyLines;
@@ -18,11 +20,30 @@ import org.jspecify.annotations.Nullable;
  * One client's attempt at a write across ranges, through all its tries. The first try prepares its parts side by side. After
  * a conflict, the next ones take their parts in key order, and so can wait their turn. One that holds spans cannot, and pauses at random.
  * The others first take turns here, so that their prepares do not fill the way to a busy key's node.
+ *
+ * <p>Behind its client's earlier writes it makes its first try early, and waits with the votes. See {@link Followers}.
  */
 final class Transaction {
     private static final Duration PAUSE = Duration.ofMillis(10);
     private static final int DOUBLINGS_MAX = 6;
     private static final String KEYS_HELD = "another transaction held some of its keys";
+
+    /** An early try keeps its votes for this long, and twice the time that they took. It may be in a deadlock. */
+    private static final long EARLY_HOLD_NANOS = Duration.ofMillis(40).toNanos();
+
+    private enum State {
+        /** It has a try, or waits to make one. */
+        TRYING,
+        /** It has every vote, and waits for its turn to decide. */
+        PREPARED,
+        /** It holds nothing, and will try once nothing ahead of it has stalled. */
+        HELD_UP,
+        /** It holds nothing, and will try only in its turn. */
+        AWAITING_TURN,
+        /** A condition was false, perhaps too soon. In its turn it finds out from when on that would count. */
+        UNMET,
+        ANSWERED
+    }
 
     final Request.Attempt attempt;
     final Key anchor;
@@ -31,9 +52,7 @@ final class Transaction {
     /** In which it arrived. The followers tell the time for its decision while its parts are prepared. */
     final long round;
 
-    /** Lets its {@link Followers} go on. */
-    final Runnable letFollow;
-
+    final Followers.Place inOrder;
     final Trace trace;
 
     private final Coordinator coordinator;
@@ -42,15 +61,24 @@ final class Transaction {
     private @Nullable Try current;
     private KeyLines.@Nullable Place place;
     private long serial;
-    private long beganNanos;
+    private State state = State.TRYING;
+    private long after;
+    private boolean mayBeTooSoon;
+
+    /** Since when those behind it have waited for it alone. */
+    private long firstSinceNanos;
+
+    private long triedNanos;
+    private long holdUntilNanos;
     private long turnNanos;
     private Stride stride = Stride.SIDE_BY_SIDE;
     private int conflicts;
-    private boolean answered;
     private String problem = "it came too late";
 
-    Transaction(Coordinator coordinator, Request.Attempt attempt, Consumer<Response> reply, Runnable letFollow) {
-        this.letFollow = letFollow;
+    Transaction(Coordinator coordinator, Request.Attempt attempt, Consumer<Response> reply, Followers.Place inOrder) {
+        this.inOrder = inOrder;
+        this.after = attempt.after();
+        this.mayBeTooSoon = attempt.follows().length > 0;
         this.coordinator = coordinator;
         this.attempt = attempt;
         this.anchor = attempt.routingKey();
@@ -63,30 +91,119 @@ final class Transaction {
 
     void begin(long serial) {
         this.serial = serial;
-        beganNanos = coordinator.loop.nanoTime();
+        firstSinceNanos = coordinator.loop.nanoTime();
+        inOrder.take(this::onOrderChanged);
+        tryAgain();
+    }
+
+    /** Its entries are stamped above this. */
+    long after() {
+        return after;
+    }
+
+    /** Whether the writes that it follows might land after a vote, and make a false condition true. */
+    boolean mayBeTooSoon() {
+        return mayBeTooSoon;
+    }
+
+    private void onOrderChanged() {
+        firstSinceNanos = coordinator.loop.nanoTime();
+        switch (state) {
+            case PREPARED -> decideInTurn();
+            case HELD_UP, AWAITING_TURN, UNMET -> tryAgain();
+            case TRYING, ANSWERED -> {}
+        }
+    }
+
+    /** Its try has every vote. */
+    void onPrepared() {
+        long nowNanos = coordinator.loop.nanoTime();
+        holdUntilNanos = nowNanos + EARLY_HOLD_NANOS + 2 * (nowNanos - triedNanos);
+        state = State.PREPARED;
+        decideInTurn();
+    }
+
+    private void decideInTurn() {
+        if (inOrder.hasTurn()) {
+            state = State.TRYING;
+            requireNonNull(current).decide();
+        } else if (inOrder.isHeldUp()) {
+            letGo(State.HELD_UP);
+        } else {
+            trace.begin(Stage.KEY);
+        }
+    }
+
+    /** Those behind one that is unmet may keep their votes, since it will soon be answered. */
+    private void letGo(State next) {
+        if (current != null) {
+            current.drop();
+            current = null;
+        }
+        state = next;
+        problem = "an earlier write of its keys had not ended";
+        trace.begin(Stage.KEY);
+        leaveLines();
+        inOrder.setStalled(next == State.AWAITING_TURN);
+    }
+
+    void onUnmetTooSoon() {
+        state = State.UNMET;
+        tryAgain();
+    }
+
+    /** All that it follows has been applied below the timestamp. */
+    void onFollowed(long timestamp) {
+        after = Math.max(after, timestamp);
+        mayBeTooSoon = false;
         tryAgain();
     }
 
     private void tryAgain() {
         current = null;
         giveUpIfExpired();
-        if (answered) {
+        if (state == State.ANSWERED || mustWait()) {
             return;
         }
+        boolean unmet = state == State.UNMET;
+        state = State.TRYING;
         Replica decider = coordinator.replicas.floor(anchor);
         ReplicaView view = decider == null ? null : decider.view();
         if (decider == null || view == null || !view.serves(anchor)) {
             answer(new Response.Redirect(coordinator.requests.route(anchor)));
         } else if (predatesRepair(attempt, view)) {
             answer(new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "its range has been repaired since"));
+        } else if (unmet) {
+            current = new Try(coordinator, this, decider, view, stride);
+            current.probe();
         } else if (hasScans() || takeTurn(view)) {
             trace.begin(Stage.PREPARE);
+            triedNanos = coordinator.loop.nanoTime();
+            boolean hadConflict = stride.inKeyOrder();
             current = new Try(coordinator, this, decider, view, stride);
             current.begin();
+            inOrder.setStalled(hadConflict);
         } else {
             trace.begin(Stage.KEY);
             problem = KEYS_HELD;
+            inOrder.setStalled(true);
         }
+    }
+
+    private boolean mustWait() {
+        if (inOrder.hasTurn()) {
+            return false;
+        }
+        if (state == State.UNMET) {
+            letGo(State.UNMET);
+        } else if (state == State.AWAITING_TURN || stride.inKeyOrder() || hasScans()) {
+            letGo(State.AWAITING_TURN);
+        } else if (inOrder.isHeldUp()) {
+            letGo(State.HELD_UP);
+        } else {
+            return false;
+        }
+        return true;
     }
 
     /** Its receipt may then have been lost, while its other parts stand. */
@@ -110,8 +227,11 @@ final class Transaction {
     /** Call it often. */
     void checkTime() {
         giveUpIfExpired();
-        if (coordinator.loop.nanoTime() - beganNanos >= Followers.WAIT_NANOS_MAX) {
-            letFollow.run();
+        if (state == State.PREPARED && coordinator.loop.nanoTime() - holdUntilNanos >= 0) {
+            letGo(State.AWAITING_TURN);
+        }
+        if (inOrder.hasTurn() && coordinator.loop.nanoTime() - firstSinceNanos >= Followers.WAIT_NANOS_MAX) {
+            inOrder.leave();
         }
         if (coordinator.loop.nanoTime() - turnNanos >= KeyLines.TURN_NANOS_MAX) {
             markStuck();
@@ -153,9 +273,10 @@ final class Transaction {
     void onUnreachable(Key key) {
         current = null;
         markStuck();
+        inOrder.setStalled(true);
         problem = unanswered(key);
         giveUpIfExpired();
-        if (!answered) {
+        if (state != State.ANSWERED) {
             coordinator.loop.schedule(
                     PAUSE,
                     () -> coordinator.send(new Request.Time(key), time -> {
@@ -172,10 +293,12 @@ final class Transaction {
     private void giveUpIfExpired() {
         boolean expired = coordinator.clock.now() > attempt.expiry()
                 || attempt.isOutdatedBy(coordinator.clock.lostNanos() - lostBeforeNanos);
-        if (answered || !expired) {
+        if (state == State.ANSWERED || !expired) {
             return;
         }
-        if (current != null) {
+        if (state == State.PREPARED) {
+            letGo(State.AWAITING_TURN);
+        } else if (current != null) {
             Key awaited = current.dropIfPreparing();
             if (awaited == null) {
                 return;
@@ -191,12 +314,12 @@ final class Transaction {
 
     /** Only the first answer counts. */
     void answer(Response response) {
-        if (!answered) {
-            answered = true;
+        if (state != State.ANSWERED) {
+            state = State.ANSWERED;
             leaveLines();
             coordinator.onAnswered(this);
             reply.accept(response);
-            letFollow.run();
+            inOrder.leave();
         }
     }
 }

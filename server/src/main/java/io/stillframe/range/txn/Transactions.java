@@ -17,7 +17,6 @@ import io.stillframe.range.serve.Requests;
 import io.stillframe.storage.Store;
 import io.stillframe.trace.Stage;
 import io.stillframe.trace.Trace;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,32 +71,36 @@ public final class Transactions {
     }
 
     private void serveAttempt(Request.Attempt attempt, Consumer<Response> reply) {
-        CompletableFuture<?> turn = followers.turnOf(attempt);
-        if (turn != null) {
-            serveAfter(turn, attempt, reply);
-        } else if (needsCoordinator(attempt)) {
-            coordinator.begin(attempt, reply, followers.holdBehind(attempt));
+        if (needsCoordinator(attempt)) {
+            coordinator.begin(attempt, reply, followers.reserve(attempt));
+        } else if (followers.mayHaveToWait(attempt)) {
+            serveInTurn(attempt, reply);
         } else {
             requests.serve(attempt, reply);
         }
     }
 
-    /** The attempt is sent back if the clock by which it expires is set back meanwhile. */
-    private void serveAfter(CompletableFuture<?> turn, Request.Attempt attempt, Consumer<Response> reply) {
-        Runnable letFollow = followers.holdBehind(attempt);
+    /** The attempt is sent back if meanwhile the clock by which it expires is set back, or a split divides its keys. */
+    private void serveInTurn(Request.Attempt attempt, Consumer<Response> reply) {
+        Followers.Place place = followers.reserve(attempt);
         Trace.of(reply).begin(Stage.KEY);
         long lostBeforeNanos = coordinator.clock.lostNanos();
-        turn.thenRun(() -> coordinator.loop.execute(() -> {
-            if (coordinator.clock.lostNanos() != lostBeforeNanos) {
-                reply.accept(new Response.Redirect(route(attempt.routingKey())));
-                letFollow.run();
-            } else if (needsCoordinator(attempt)) {
-                coordinator.begin(attempt, reply, letFollow);
-            } else {
-                requests.serve(attempt, reply);
-                letFollow.run();
+        long round = requests.confirmations.round();
+        Runnable goOn = () -> {
+            if (!place.hasTurn()) {
+                return;
             }
-        }));
+            if (coordinator.clock.lostNanos() != lostBeforeNanos || needsCoordinator(attempt)) {
+                reply.accept(new Response.Redirect(route(attempt.routingKey())));
+            } else {
+                requests.attempt(attempt, round, reply);
+            }
+            place.leave();
+        };
+        coordinator.loop.execute(() -> {
+            place.take(goOn);
+            goOn.run();
+        });
     }
 
     /** The ordinary way refuses or redirects a write across ranges that this node cannot coordinate. */

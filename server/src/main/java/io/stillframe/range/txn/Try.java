@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One round of prepares, and the decision that follows if they all succeed. */
@@ -138,13 +139,13 @@ final class Try implements Proposal.Stamper {
             send(part, patient, stride.inKeyOrder() && inFlightMax > 1 ? SHORT_WAITS_MAX : 1);
         }
         if (awaited.isEmpty()) {
-            decide();
+            transaction.onPrepared();
         }
     }
 
     private void send(Part part, boolean patient, int waitsLeft) {
         coordinator.send(
-                new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.attempt.after()),
+                new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.after()),
                 vote -> {
                     if (waitsLeft > 1 && phase == Phase.PREPARING && FailureKind.KEYS_HELD.matches(vote)) {
                         send(part, patient, waitsLeft - 1);
@@ -242,18 +243,34 @@ final class Try implements Proposal.Stamper {
         }
     }
 
-    /** The writes that it follows may land after that moment, and make the condition true. So then it must come again. */
     private void onUnmet(long falseAt) {
-        if (transaction.attempt.follows().length > 0) {
-            transaction.answer(
-                    new Response.Failure(ErrorCode.OUT_OF_ORDER, "an earlier write to this key had not ended"));
+        if (transaction.mayBeTooSoon()) {
+            transaction.onUnmetTooSoon();
         } else {
             own = null;
             logDecision(falseAt, List.of());
         }
     }
 
-    private void decide() {
+    /**
+     * In place of {@link #begin}. Logs a decision that is outdated from the start, and so does nothing. The log first screens
+     * it as any other, so its answer tells whether the writes that it follows have been applied.
+     */
+    void probe() {
+        drop();
+        own = null;
+        validBefore = 1;
+        propose(decisionOf(0, List.of()), transaction.after(), true, outcome -> {
+            if (outcome instanceof WriteOutcome.Answer(Response.Failure failure) && failure.code() == ErrorCode.KEYS_HELD) {
+                transaction.onFollowed(stamp);
+            } else {
+                onNotCommitted(outcome);
+            }
+        });
+    }
+
+    /** It must have every vote. */
+    void decide() {
         phase = Phase.DECIDING;
         refusal = hasFailedStep && refusal == null ? results.firstFailure() : refusal;
         List<Span> spans = new ArrayList<>(prepared.size());
@@ -266,6 +283,16 @@ final class Try implements Proposal.Stamper {
 
     /** A false condition is logged too: an earlier attempt may have been applied, and a later one must not be. */
     private void logDecision(long falseAt, List<Span> spans) {
+        long above = Math.max(transaction.after(), Math.max(newestVote, falseAt == SpanCheck.FROM_NOW_ON ? 0 : falseAt));
+        boolean patient = spanCheck == null;
+        for (Span span : spans) {
+            patient &= span.start().isBefore(transaction.anchor);
+        }
+        propose(decisionOf(falseAt, spans), above, patient, outcome -> onDecided(outcome, spans));
+        transaction.inOrder.leave();
+    }
+
+    private LogCommand.Decide decisionOf(long falseAt, List<Span> spans) {
         Write whole = transaction.attempt.write();
         Write rest = new Write(
                 own == null ? List.of() : own.write().conditions(),
@@ -274,19 +301,16 @@ final class Try implements Proposal.Stamper {
                 whole.deadline(),
                 transaction.anchor,
                 List.of());
-        LogCommand.Decide decision = new LogCommand.Decide(
+        return new LogCommand.Decide(
                 id,
                 LogCommand.Attempt.of(transaction.attempt).with(rest),
                 recorded(spans),
                 falseAt,
                 refusal,
                 falseAt == 0 ? validBefore : Long.MAX_VALUE);
-        long above = Math.max(
-                transaction.attempt.after(), Math.max(newestVote, falseAt == SpanCheck.FROM_NOW_ON ? 0 : falseAt));
-        boolean patient = spanCheck == null;
-        for (Span span : spans) {
-            patient &= span.start().isBefore(transaction.anchor);
-        }
+    }
+
+    private void propose(LogCommand.Decide decision, long above, boolean patient, Consumer<WriteOutcome> then) {
         transaction.trace.begin(Stage.QUEUE);
         coordinator.requests.propose(
                 new Proposal(
@@ -294,8 +318,7 @@ final class Try implements Proposal.Stamper {
                 coordinator.room.takeRegardless(
                         id,
                         WriteCost.atMost(decision).heapBytes(),
-                        outcome -> coordinator.loop.execute(() -> onDecided(outcome, spans))));
-        transaction.letFollow.run();
+                        outcome -> coordinator.loop.execute(() -> then.accept(outcome))));
     }
 
     /** A scan is recorded whole. Its pieces have the bounds of every range that it crosses, so the request does not limit them. */
@@ -391,7 +414,7 @@ final class Try implements Proposal.Stamper {
                 : awaited.getFirst().firstKey();
     }
 
-    private void drop() {
+    void drop() {
         phase = Phase.DROPPED;
         coordinator.endTry(id);
         prepared.forEach(part -> abort(part.span()));
