@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Many callers each send one transaction at a time on the same few keys, beside some who have keys of their own. Every
@@ -71,7 +72,7 @@ public final class ContentionScenario {
             call(gateway, () -> someOf(own, simulator.pick(List.of(1, 2))), true);
         }
 
-        runAndCheck(calm, hot);
+        runAndCheck(calm, hot, () -> {});
         if (calm) {
             assertThat(Duration.ofNanos(bystandersWaitNanos))
                     .as("the longest write of other keys")
@@ -98,8 +99,37 @@ public final class ContentionScenario {
             }
         }
 
-        runAndCheck(simulator.chance(0.2), hot);
-        pipelines.forEach(Pipeline::checkOrder);
+        runAndCheck(simulator.chance(0.2), hot, () -> pipelines.forEach(Pipeline::checkOrder));
+    }
+
+    /** Java clients make guarded transfers between a few accounts, which are often nearly empty. */
+    public void runAccounts() {
+        form();
+        Accounts accounts = new Accounts(
+                cluster,
+                simulator.pick(List.of(3, 6)),
+                simulator.pick(List.of(3, 10, 1000)),
+                simulator.pick(List.of(0.9, 1.5)),
+                simulator.pick(List.of(0, 100, 300, 5000)));
+        double withFee = simulator.pick(List.of(0.0, 0.5));
+        double ownAnchor = simulator.pick(List.of(0.0, 0.0, 0.3));
+        Supplier<Write> next = () -> {
+            if (simulator.chance(0.05)) {
+                return new Write(List.of(), List.of(new Step.Increment(accounts.any(), 10)), false);
+            }
+            Write write = accounts.anyTransfer(simulator.chance(withFee));
+            return simulator.chance(ownAnchor) ? write.withAnchor(simulator.pick(write.steps()).key()) : write;
+        };
+        int clients = simulator.pick(List.of(1, 3, 24));
+        for (int i = 0; i < clients; i++) {
+            AsyncClient client = cluster.newClient(cluster.nodes.getFirst());
+            for (int depth = simulator.pick(List.of(24, 48)) / clients; depth > 0; depth--) {
+                accounts.keepSending(client, next, () -> !stopping);
+            }
+        }
+
+        runAndCheck(simulator.chance(0.2), IntStream.range(0, 3).mapToObj(accounts::ofRank).toList(), accounts::check);
+        simulator.count(accounts.declined() > 0 ? "seeds with declined transfers" : "seeds with ample balances");
     }
 
     /** Nobody else writes its account, so the order of its writes says which of its guarded debits go through. */
@@ -163,7 +193,7 @@ public final class ContentionScenario {
         }
     }
 
-    private void runAndCheck(boolean calm, List<Key> hot) {
+    private void runAndCheck(boolean calm, List<Key> hot, Runnable checkOrder) {
         for (int second = 0; second < SECONDS; second++) {
             cluster.runFor(Duration.ofSeconds(1));
             if (!calm) {
@@ -173,7 +203,9 @@ public final class ContentionScenario {
         stopping = true;
         simulator.await("every answer", Duration.ofMinutes(1), () -> callers == 0);
 
-        check();
+        assertThat(errors.stream().distinct()).as("errors").isEmpty();
+        checkOrder.run();
+        checkWhatIsLeft();
     }
 
     private void form() {
@@ -257,8 +289,7 @@ public final class ContentionScenario {
         simulator.count("faults and changes of ranges");
     }
 
-    private void check() {
-        assertThat(errors.stream().distinct()).as("errors").isEmpty();
+    private void checkWhatIsLeft() {
         appendedByTimestamp.forEach((key, marks) -> assertThat(cluster.get(key.toString()))
                 .as("the value of %s", key)
                 .isEqualTo(String.join("", marks.values())));

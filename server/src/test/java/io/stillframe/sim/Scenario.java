@@ -86,6 +86,8 @@ public enum Scenario {
     CONTENTION,
     /** Whole nodes under Java clients that each keep many transactions on the same keys in flight. */
     PIPELINES,
+    /** Whole nodes under guarded transfers between a few accounts, which are often nearly empty. */
+    ACCOUNTS,
     /** Whole nodes that all lose power, but for one that stays off or is beyond a partition. */
     OUTAGE,
     /** Whole nodes that lose power again and again, while clients only ask for the time. */
@@ -160,6 +162,7 @@ public enum Scenario {
             case COSTS -> new CostScenario(simulator).run();
             case CONTENTION -> new ContentionScenario(simulator).run();
             case PIPELINES -> new ContentionScenario(simulator).runPipelines();
+            case ACCOUNTS -> new ContentionScenario(simulator).runAccounts();
             case ADDRESSES -> new AddressScenario(simulator).run();
             case CLUSTER -> new ClusterScenario(simulator, false).run();
             case REDIS -> new ClusterScenario(simulator, false, Extra.REDIS).run();
