@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
  * difference from the opening one.
  */
 final class Accounts {
-    static final Key FEES = Key.of("fees");
+    static final Key FEES = Key.of("their fees");
     static final int AMOUNT_MAX = 100;
 
     private record Sent(AsyncClient client, Write write, long nanos, CompletableFuture<Response.Written> answer) {}
@@ -135,9 +135,13 @@ final class Accounts {
     }
 
     void check() {
+        checkAnswers();
+        checkClientsOrder();
+    }
+
+    void checkAnswers() {
         awaitAnswers();
         assertThat(errors().stream().distinct()).as("errors").isEmpty();
-        checkClientsOrder();
         checkAnswersInOrderOfTime();
     }
 

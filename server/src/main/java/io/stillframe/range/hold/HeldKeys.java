@@ -17,7 +17,8 @@ public final class HeldKeys {
 
     public static final HeldKeys NONE = new HeldKeys(Map.of(), Map.of(), List.of(), NO_FLOOR, NO_FLOOR, 0);
 
-    record Held(Access access, long floor) {}
+    /** For adders, the integer will lie between the lowest and the highest, whichever of them commit. */
+    public record Held(Access access, long floor, long lowest, long highest) {}
 
     private final Map<Key, Held> keys;
     private final Map<TryId, Holds.OfTry> tries;
@@ -75,6 +76,11 @@ public final class HeldKeys {
     public @Nullable Access accessTo(Key key) {
         Held held = keys.get(key);
         return held == null ? null : held.access();
+    }
+
+    /** Null if nothing holds the key itself. */
+    public @Nullable Held of(Key key) {
+        return keys.get(key);
     }
 
     /** The timestamp of the oldest hold or decision. */

@@ -253,8 +253,7 @@ public final class Holds {
             if (held.holds.isEmpty()) {
                 published.remove(held.key);
             } else {
-                long floor = held.access() == Access.READ ? HeldKeys.NO_FLOOR : held.earliest().floor;
-                published.put(held.key, new HeldKeys.Held(held.access(), floor));
+                published.put(held.key, held.summary());
             }
         }
         unpublished.clear();

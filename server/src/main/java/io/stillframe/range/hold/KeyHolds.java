@@ -40,14 +40,9 @@ final class KeyHolds {
     }
 
     private boolean admitsAdder(TryId id, KeyUse use) {
-        long lowest = base;
-        long highest = base;
-        for (Hold hold : holds) {
-            lowest += Math.min(0, hold.use.delta());
-            highest += Math.max(0, hold.use.delta());
-        }
+        long lowest = lowest();
         if (lowest < use.least()) {
-            return highest < use.least();
+            return highest() < use.least();
         }
         lowest += Math.min(0, use.delta());
         for (Hold hold : holds) {
@@ -57,6 +52,27 @@ final class KeyHolds {
             }
         }
         return true;
+    }
+
+    private long lowest() {
+        long lowest = base;
+        for (Hold hold : holds) {
+            lowest += Math.min(0, hold.use.delta());
+        }
+        return lowest;
+    }
+
+    private long highest() {
+        long highest = base;
+        for (Hold hold : holds) {
+            highest += Math.max(0, hold.use.delta());
+        }
+        return highest;
+    }
+
+    HeldKeys.Held summary() {
+        return new HeldKeys.Held(
+                access(), access() == Access.READ ? HeldKeys.NO_FLOOR : earliest().floor, lowest(), highest());
     }
 
     /** The one with the lowest floor. At equal floors a committed one is first, since the other cannot tie with it. */

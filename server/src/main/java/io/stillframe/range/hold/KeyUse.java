@@ -21,6 +21,11 @@ public record KeyUse(Access access, long delta, long least) {
     /** A larger increment has its key alone, so that no order of those who share one can overflow. */
     private static final long SHARED_DELTA_MAX = 1L << 50;
 
+    /** Whether it is an adder with a lower bound, as a debit is. */
+    public boolean isGuarded() {
+        return least != UNBOUNDED;
+    }
+
     /** In the order in which the write names the keys. */
     public static Map<Key, KeyUse> allOf(Write write) {
         Map<Key, KeyUse> uses = LinkedHashMap.newLinkedHashMap(write.steps().size());

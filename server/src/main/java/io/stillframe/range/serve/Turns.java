@@ -18,32 +18,29 @@ import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.Loop;
 import io.stillframe.trace.Stage;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes that wait at their leader for keys that transactions hold. Each stands in line only for the keys that it has
- * found taken, so it blocks no others. Later writes of those keys queue behind it, so no stream of them can starve it. All
- * lines are in one order, so they form no cycle. No right answer rests on this, and each range loop has its own.
+ * The writes that wait at their leader for keys that transactions hold. Each stands in {@link WaitingLines} only for the keys
+ * that it has found taken, so it blocks no others. No right answer rests on this, and each range loop has its own.
  *
- * <p>That is the order of arrival, except that decisions go first. A decision holds keys elsewhere while it waits, and
+ * <p>Tickets are in the order of arrival, except that decisions go first. A decision holds keys elsewhere while it waits, and
  * leaves these free for the next in line. At the back, each line's wait would multiply that of the lines before it.
  */
 final class Turns {
     private static final long HEAD_START = 1L << 62;
 
+    /** The published holds do not show every reason for which the log refuses a debit. */
+    private static final int REFUSALS_OF_A_DEBIT_MAX = 4;
+
     private final Loop loop;
     private final ReplicaTable replicas;
     private final BiConsumer<Proposal, Consumer<WriteOutcome>> propose;
-    private final Map<Key, NavigableSet<Long>> lines = new HashMap<>();
-    private final Map<Integer, Integer> linesByHash = new HashMap<>();
+    private final WaitingLines lines = new WaitingLines();
     private long lastTicket;
 
     Turns(Loop loop, ReplicaTable replicas, BiConsumer<Proposal, Consumer<WriteOutcome>> propose) {
@@ -54,11 +51,11 @@ final class Turns {
 
     /** Whether some write may be waiting for one of these keys. */
     boolean haveLineFor(Footprint keys) {
-        return !lines.isEmpty() && keys.anyHash(linesByHash::containsKey);
+        return lines.mayExistFor(keys);
     }
 
     boolean haveLineIn(Span span) {
-        return lines.keySet().stream().anyMatch(span::contains);
+        return lines.existIn(span);
     }
 
     /** Proposes the write again whenever its keys look free. Once its patience ends, its outcome is {@link WriteOutcome.Held}. */
@@ -71,11 +68,13 @@ final class Turns {
         private final Proposal proposal;
         private final Consumer<WriteOutcome> reply;
         private final Map<Key, KeyUse> uses;
-        private final Set<Key> inLineFor = new LinkedHashSet<>();
+        private final Map<Key, WaitingLines.Place> places = new LinkedHashMap<>();
         private final long deadlineNanos;
 
         /** The entries that were in flight when it last queued may hold its keys too. */
         private long mark;
+
+        private int refusals;
 
         /** Once it has failed to share its keys, it waits until nothing holds them. */
         private boolean alone;
@@ -83,13 +82,18 @@ final class Turns {
         private @Nullable Key blocker;
 
         Turn(Proposal proposal, Consumer<WriteOutcome> reply) {
-            // One with watches keeps its place while they are looked up, so a stream of those could starve the line.
-            boolean goesFirst = proposal.command() instanceof LogCommand.Decide && !Watches.areIn(proposal.write());
-            this.ticket = ++lastTicket - (goesFirst ? HEAD_START : 0);
             this.proposal = proposal;
             this.reply = reply;
             this.uses = KeyUse.allOf(proposal.write());
+            this.ticket = ++lastTicket - (goesFirst() ? HEAD_START : 0);
             this.deadlineNanos = loop.nanoTime() + proposal.patience().toNanos();
+        }
+
+        /** A stream of credits could starve an overdue debit. So could writes that keep their places while their watches are looked up. */
+        private boolean goesFirst() {
+            return proposal.command() instanceof LogCommand.Decide
+                    && !Watches.areIn(proposal.write())
+                    && uses.values().stream().anyMatch(use -> use.access() != Access.ADD || use.isGuarded());
         }
 
         void queue() {
@@ -97,6 +101,11 @@ final class Turns {
             long leftNanos = deadlineNanos - loop.nanoTime();
             if (replica == null || !replica.loop.strand().equals(loop) || leftNanos <= 0) {
                 abandon();
+                return;
+            }
+            if (refusals > 0 && !proposal.write().liesIn(replica.shape().span())) {
+                // A look-up has found a hold in another range, whose end this one would not show.
+                end(new WriteOutcome.NotServed());
                 return;
             }
             proposal.trace().begin(Stage.KEY);
@@ -111,17 +120,27 @@ final class Turns {
                 abandon();
                 return true;
             }
-            if (mustWait(view.held()) || !replica.hasApplied(mark)) {
+            if (mustWait(view) || !replica.hasApplied(mark)) {
                 return false;
             }
             // Those behind it could not succeed before it has ended, or would pass it while its watches are looked up.
             boolean keepsItsPlace = Watches.areIn(proposal.write())
                     || (proposal.command() instanceof LogCommand.Prepare && uses.containsValue(KeyUse.WRITE));
             if (!keepsItsPlace) {
-                leaveLines();
+                stepOut(view.held());
             }
             propose.accept(proposal.inItsTurn(), outcome -> onLoop(() -> onOutcome(outcome)));
             return true;
+        }
+
+        private void stepOut(HeldKeys held) {
+            leaveLines();
+            uses.forEach((key, use) -> {
+                HeldKeys.Held holds = held.of(key);
+                if (use.isGuarded() && lines.existFor(key) && holds != null && holds.highest() >= use.least()) {
+                    placeFor(key).setProposed(true);
+                }
+            });
         }
 
         /** A look-up ends on any thread, and a write may have followed its key to another loop. */
@@ -138,28 +157,34 @@ final class Turns {
             return true;
         }
 
-        private boolean mustWait(HeldKeys held) {
-            if (blocker != null && isTaken(blocker, held)) {
+        private boolean mustWait(ReplicaView view) {
+            if (blocker != null && awaitIfTaken(blocker, view)) {
                 return true;
             }
             blocker = null;
             for (Key key : uses.keySet()) {
-                if (isTaken(key, held)) {
+                if (awaitIfTaken(key, view)) {
                     blocker = key;
                     proposal.trace().awaitKey(key);
-                    joinLine(key);
                 }
             }
             return blocker != null;
         }
 
-        private boolean isTaken(Key key, HeldKeys held) {
-            NavigableSet<Long> line = lines.get(key);
-            Access holders = held.accessTo(key);
-            Access access = requireNonNull(uses.get(key)).access();
-            return (line != null && line.first() < ticket)
-                    || (holders != null && (alone || !holders.sharesWith(access)))
-                    || (access != Access.READ && held.isScanned(key, ownTry()));
+        private boolean awaitIfTaken(Key key, ReplicaView view) {
+            KeyUse use = requireNonNull(uses.get(key));
+            HeldKeys.Held holds = view.held().of(key);
+            boolean taken = (alone && holds != null)
+                    || lines.keepOut(key, use, ticket, holds)
+                    || (use.access() != Access.READ && view.held().isScanned(key, ownTry()));
+            if (taken) {
+                placeFor(key).await(holds, view.appliedAt(), alone);
+            }
+            return taken;
+        }
+
+        private WaitingLines.Place placeFor(Key key) {
+            return places.computeIfAbsent(key, _ -> lines.join(key, requireNonNull(uses.get(key)), ticket));
         }
 
         private @Nullable TryId ownTry() {
@@ -172,39 +197,27 @@ final class Turns {
 
         private void onOutcome(WriteOutcome outcome) {
             if (outcome instanceof WriteOutcome.Held) {
-                alone = true;
+                places.values().forEach(place -> place.setProposed(false));
+                alone = ++refusals >= REFUSALS_OF_A_DEBIT_MAX || uses.values().stream().noneMatch(KeyUse::isGuarded);
                 queue();
             } else {
-                leaveLines();
-                reply.accept(outcome);
+                end(outcome);
             }
         }
 
         @Override
         public void abandon() {
-            leaveLines();
-            reply.accept(new WriteOutcome.Held());
+            end(new WriteOutcome.Held());
         }
 
-        private void joinLine(Key key) {
-            NavigableSet<Long> line = lines.computeIfAbsent(key, _ -> new TreeSet<>());
-            if (line.isEmpty()) {
-                linesByHash.merge(key.hashCode(), 1, Integer::sum);
-            }
-            line.add(ticket);
-            inLineFor.add(key);
+        private void end(WriteOutcome outcome) {
+            leaveLines();
+            reply.accept(outcome);
         }
 
         private void leaveLines() {
-            for (Key key : inLineFor) {
-                NavigableSet<Long> line = requireNonNull(lines.get(key));
-                line.remove(ticket);
-                if (line.isEmpty()) {
-                    lines.remove(key);
-                    linesByHash.computeIfPresent(key.hashCode(), (_, count) -> count == 1 ? null : count - 1);
-                }
-            }
-            inLineFor.clear();
+            places.values().forEach(WaitingLines.Place::leave);
+            places.clear();
         }
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's attempt at a write across ranges, through all its tries. The first try prepares its parts side by side. After
- * a conflict, the next ones take their parts in key order, and so can wait their turn. One that holds spans cannot, and pauses at random.
+ * a conflict, the next ones take them in an order in which they can wait their turn: see {@link Stride}. One that holds spans cannot, and pauses at random.
  * The others first take turns here, so that their prepares do not fill the way to a busy key's node.
  *
  * <p>Behind its client's earlier writes it makes its first try early, and waits with the votes. See {@link Followers}.
@@ -179,7 +179,7 @@ final class Transaction {
         } else if (hasScans() || takeTurn(view)) {
             trace.begin(Stage.PREPARE);
             triedNanos = coordinator.loop.nanoTime();
-            boolean hadConflict = stride.inKeyOrder();
+            boolean hadConflict = stride.followsAConflict();
             current = new Try(coordinator, this, decider, view, stride);
             current.begin();
             inOrder.setStalled(hadConflict);
@@ -196,7 +196,7 @@ final class Transaction {
         }
         if (state == State.UNMET) {
             letGo(State.UNMET);
-        } else if (state == State.AWAITING_TURN || stride.inKeyOrder() || hasScans()) {
+        } else if (state == State.AWAITING_TURN || stride.followsAConflict() || hasScans()) {
             letGo(State.AWAITING_TURN);
         } else if (inOrder.isHeldUp()) {
             letGo(State.HELD_UP);
@@ -303,7 +303,7 @@ final class Transaction {
             if (awaited == null) {
                 return;
             }
-            problem = stride.inKeyOrder() ? problem : unanswered(awaited);
+            problem = stride.followsAConflict() ? problem : unanswered(awaited);
         }
         answer(new Response.Failure(ErrorCode.OUT_OF_TIME, problem));
     }

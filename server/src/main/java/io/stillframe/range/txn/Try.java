@@ -38,6 +38,9 @@ final class Try implements Proposal.Stamper {
     /** Beyond this the anchor's part votes too, so that the size of the whole reply is known before the decision. */
     private static final int UNCOUNTED_REPLY_BYTES_MAX = 64 << 10;
 
+    /** A larger transaction would lose too many prepares with each try that does not go in key order. */
+    private static final int TRANSFER_STEPS_MAX = 16;
+
     private enum Phase {
         PREPARING,
         DECIDING,
@@ -84,7 +87,9 @@ final class Try implements Proposal.Stamper {
         this.results = new Results(coordinator, transaction);
         List<Part> parts = transaction.whole.cut(this::rangeOf);
         for (Part part : parts) {
-            if (began.served().contains(part.firstKey()) && (!stride.inKeyOrder() || part == parts.getLast())) {
+            if (stride.first() != null && part.span().contains(stride.first())) {
+                unsent.addFirst(part);
+            } else if (began.served().contains(part.firstKey()) && (!stride.inKeyOrder() || part == parts.getLast())) {
                 own = part;
             } else {
                 unsent.add(part);
@@ -125,7 +130,7 @@ final class Try implements Proposal.Stamper {
                 newestVote = written.timestamp();
                 prepare();
             }
-            default -> onRefused(requireNonNull(spanCheck).position(), vote);
+            default -> onRefused(requireNonNull(spanCheck).position(), null, vote);
         }
     }
 
@@ -186,7 +191,7 @@ final class Try implements Proposal.Stamper {
                 refusal = failure;
                 prepare();
             }
-            default -> onRefused(part.firstKey(), vote);
+            default -> onRefused(part.firstKey(), part, vote);
         }
     }
 
@@ -218,7 +223,7 @@ final class Try implements Proposal.Stamper {
         prepare();
     }
 
-    private void onRefused(Key key, Response vote) {
+    private void onRefused(Key key, @Nullable Part part, Response vote) {
         int partsHeld = prepared.size();
         drop();
         if (vote instanceof Response.Written unmet) {
@@ -237,10 +242,16 @@ final class Try implements Proposal.Stamper {
             return;
         }
         switch (vote instanceof Response.Failure failure ? failure.code() : ErrorCode.UNAVAILABLE) {
-            case KEYS_HELD -> transaction.onConflict(stride.afterConflict(partsHeld));
+            case KEYS_HELD -> onConflict(partsHeld, part);
             case RESTORING, DISK_FULL, OVERLOADED, TOOLARGE, FUTURE -> transaction.answer(vote);
             default -> transaction.onUnreachable(key);
         }
+    }
+
+    private void onConflict(int partsHeld, @Nullable Part lost) {
+        boolean isSmall = spanCheck == null && transaction.attempt.write().steps().size() <= TRANSFER_STEPS_MAX;
+        List<Key> accounts = lost != null && isSmall ? lost.sharedKeys() : List.of();
+        transaction.onConflict(stride.afterConflict(partsHeld, accounts.isEmpty() ? null : accounts.getFirst()));
     }
 
     private void onUnmet(long falseAt) {
@@ -383,9 +394,9 @@ final class Try implements Proposal.Stamper {
                 results.rebuild(transaction.whole, earlier);
                 results.answerOnceKnown(earlier);
             }
-            case WriteOutcome.Held() -> transaction.onConflict(stride.afterConflict(0));
+            case WriteOutcome.Held() -> onConflict(0, own);
             case WriteOutcome.Answer(Response.Failure failure)
-            when failure.code() == ErrorCode.KEYS_HELD -> transaction.onConflict(stride.afterConflict(0));
+            when failure.code() == ErrorCode.KEYS_HELD -> onConflict(0, own);
             default -> transaction.answer(outcome.toResponse());
         }
     }
