@@ -3,6 +3,8 @@
 A client's writes of one key keep their order. Behind a transaction each waited for the whole answer, three rounds of the log, and the
 next transaction waited for them. So the fault test's client [fell behind on slow nodes](bugs/a-clients-own-transactions-are-refused-too-soon.md).
 
+Transactions now [prepare before their turn](hot-accounts.md), which this page had rejected.
+
 | Option | Verdict |
 |---|---|
 | Refuse later | Tried twice. The backlog still grows, and then writes end as `UNKNOWN` |

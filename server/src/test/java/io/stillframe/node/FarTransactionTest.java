@@ -185,6 +185,24 @@ class FarTransactionTest {
     }
 
     @Test
+    void aTransactionThatWaitsForItsClientsEarlierOneSoonLetsGoOfItsKeys() {
+        AsyncClient other = cluster.newClient(west);
+        cluster.result(other.delete(Key.of("a")));
+        yonder.stall("writer", Duration.ofMillis(900));
+        Write first = new Write(List.of(), List.of(Step.delete(WEST), Step.delete(YONDER)), false);
+        Write second = new Write(List.of(), List.of(Step.delete(WEST), Step.delete(Key.of("a"))), false);
+        var earlier = cluster.client().write(first.withAnchor(WEST));
+        var later = cluster.client().write(second.withAnchor(WEST));
+        cluster.runFor(Duration.ofMillis(40));
+
+        CompletableFuture<Long> between = other.delete(Key.of("a"));
+        cluster.runFor(Duration.ofMillis(300));
+
+        assertThat(between).isCompleted();
+        assertThat(cluster.result(later).timestamp()).isGreaterThan(cluster.result(earlier).timestamp());
+    }
+
+    @Test
     void aStreamOfSharedIncrementsDoesNotStarveAPut() {
         AsyncClient other = cluster.newClient(yonder);
         CompletableFuture<Long> put = null;

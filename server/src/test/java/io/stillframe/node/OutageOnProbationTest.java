@@ -8,15 +8,18 @@ import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Lifetime;
+import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,19 @@ class OutageOnProbationTest {
         assertThat(cluster.get("session")).isEqualTo("anew");
         assertThat(cluster.status().warnings())
                 .anyMatch(warning -> warning.contains("off for 72:00") && warning.contains("clock accept"));
+    }
+
+    /** A coordinator that has not heard of a split sends such a part. */
+    @Test
+    void aPartOfTwoRangesIsSentBackThoughTheSecondHoldsItsKey() {
+        rebootWith(DAYS);
+        Key near = Key.of("m");
+        cluster.place(near, List.of(1));
+        TestNode leader = cluster.place(YONDER, List.of(1));
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.result(prepare(leader, 1, YONDER));
+
+        assertThat(cluster.result(prepare(leader, 2, near, YONDER))).isInstanceOf(Response.Redirect.class);
     }
 
     @Test
@@ -237,6 +253,15 @@ class OutageOnProbationTest {
 
     private CompletableFuture<?> write(Step... steps) {
         return cluster.client().write(new Write(List.of(), List.of(steps), false));
+    }
+
+    private static CompletableFuture<Response> prepare(TestNode leader, long number, Key... keys) {
+        Write part = new Write(List.of(), Stream.of(keys).<Step>map(key -> new Step.Increment(key, 1)).toList(), true);
+        CompletableFuture<Response> vote = new CompletableFuture<>();
+        leader.process
+                .newLoop("caller")
+                .execute(() -> leader.node.ranges().serve(new Request.Prepare(new TryId(1, number), COUNT, part, true, 0), vote::complete));
+        return vote;
     }
 
     private void assertRefused(CompletableFuture<?> request) {

@@ -98,6 +98,12 @@ class SimulationTest {
     }
 
     @Test
+    void guardedTransfersBetweenFewAccountsFitOneOrder() {
+        assertThat(eventsOf(Scenario.ACCOUNTS, 6))
+                .contains("seeds with declined transfers", "faults and changes of ranges");
+    }
+
+    @Test
     void operatorsCommandsTakeEffectAtMostOnceAndNeverLate() {
         assertThat(eventsOf(Scenario.COMMANDS, 10))
                 .contains("commands: done", "commands: UNKNOWN", "faults: PAUSED_RECEIVER", "faults: KILLED_LEADER");

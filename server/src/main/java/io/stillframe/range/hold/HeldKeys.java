@@ -17,7 +17,7 @@ public final class HeldKeys {
 
     public static final HeldKeys NONE = new HeldKeys(Map.of(), Map.of(), List.of(), NO_FLOOR, NO_FLOOR, 0);
 
-    /** For adders, the integer will lie between the lowest and the highest, whichever of them commit. */
+    /** For adders, the key's integer stays between the lowest and the highest, whichever of them commit. */
     public record Held(Access access, long floor, long lowest, long highest) {}
 
     private final Map<Key, Held> keys;

@@ -13,7 +13,8 @@
  *   <li>A try is decided only by the replica, term and generation that it began with. So a leaseholder that has neither the
  *       try nor its decision knows that it will never commit.
  *   <li>A range acts on an outcome only through its log, so a late "aborted" cannot pass the commit that it follows.
- *   <li>A try waits long for a key only if it holds no later one. So every deadlock has a wait that soon ends.
+ *   <li>A try waits long for a key only if it holds no later one. Nor does it keep its keys for long while it waits
+ *       for its client's earlier writes. So every deadlock has a wait that soon ends.
  *   <li>Nothing here waits for an export, or knows of one.
  * </ul>
  *
