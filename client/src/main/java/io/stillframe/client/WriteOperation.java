@@ -2,7 +2,6 @@ package io.stillframe.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
@@ -192,7 +191,8 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
         // It can name only writes of its own lane, so it waits while those before it are in several.
         Session.Lane followed = followedLane();
         for (KeyQueues.Place place : places) {
-            if (place.earlier != null && (place.earlier.write.state != State.LEADING || place.earlier.write.lane != followed)) {
+            if (place.earlier != null
+                    && (place.earlier.write.state != State.LEADING || place.earlier.write.lane != followed)) {
                 state = state == State.ALONE ? State.FOLLOWING : state;
                 return true;
             }

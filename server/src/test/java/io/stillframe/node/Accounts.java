@@ -74,7 +74,8 @@ final class Accounts {
     Write transfer(Key payer, Key payee, boolean withFee) {
         long amount = simulator.random().nextInt(1, AMOUNT_MAX + 1);
         long debit = amount + (withFee ? 1 : 0);
-        List<Step> steps = new ArrayList<>(List.of(new Step.Increment(payer, -debit), new Step.Increment(payee, amount)));
+        List<Step> steps =
+                new ArrayList<>(List.of(new Step.Increment(payer, -debit), new Step.Increment(payee, amount)));
         if (withFee) {
             steps.add(new Step.Increment(FEES, 1));
         }
@@ -114,7 +115,8 @@ final class Accounts {
 
     long declined() {
         return sent.stream()
-                .filter(one -> !one.answer().isCompletedExceptionally() && !one.answer().resultNow().applied())
+                .filter(one -> !one.answer().isCompletedExceptionally()
+                        && !one.answer().resultNow().applied())
                 .count();
     }
 
@@ -155,8 +157,8 @@ final class Accounts {
             long timestamp = one.answer().resultNow().timestamp();
             for (Step step : one.write().steps()) {
                 Use use = new Use(one.client(), step.key());
-                boolean guarded =
-                        one.write().conditions().stream().anyMatch(guard -> guard.key().equals(step.key()));
+                boolean guarded = one.write().conditions().stream()
+                        .anyMatch(guard -> guard.key().equals(step.key()));
                 boolean plain = !one.write().crossesGroups();
                 long earlier = guarded
                         ? last.getOrDefault(use, 0L)
@@ -175,7 +177,8 @@ final class Accounts {
     private void checkAnswersInOrderOfTime() {
         Map<Key, Long> balances = new HashMap<>();
         List<Sent> inOrder = sent.stream()
-                .sorted(Comparator.<Sent>comparingLong(one -> one.answer().resultNow().timestamp())
+                .sorted(Comparator.<Sent>comparingLong(
+                                one -> one.answer().resultNow().timestamp())
                         .thenComparing(one -> !one.answer().resultNow().applied()))
                 .toList();
         for (Sent one : inOrder) {
@@ -188,7 +191,8 @@ final class Accounts {
             for (int i = 0; covered && i < one.write().steps().size(); i++) {
                 Step.Increment step = (Step.Increment) one.write().steps().get(i);
                 long sum = balances.merge(step.key(), step.delta(), Long::sum);
-                if (!Long.toString(sum).equals(new String(written.results().get(i).value(), US_ASCII))) {
+                if (!Long.toString(sum)
+                        .equals(new String(written.results().get(i).value(), US_ASCII))) {
                     throw new AssertionError(one.write() + " was not told the sum " + sum + " of " + step.key());
                 }
             }

@@ -118,7 +118,9 @@ public final class ContentionScenario {
                 return new Write(List.of(), List.of(new Step.Increment(accounts.any(), 10)), false);
             }
             Write write = accounts.anyTransfer(simulator.chance(withFee));
-            return simulator.chance(ownAnchor) ? write.withAnchor(simulator.pick(write.steps()).key()) : write;
+            return simulator.chance(ownAnchor)
+                    ? write.withAnchor(simulator.pick(write.steps()).key())
+                    : write;
         };
         int clients = simulator.pick(List.of(1, 3, 24));
         for (int i = 0; i < clients; i++) {
@@ -128,7 +130,10 @@ public final class ContentionScenario {
             }
         }
 
-        runAndCheck(simulator.chance(0.2), IntStream.range(0, 3).mapToObj(accounts::ofRank).toList(), accounts::check);
+        runAndCheck(
+                simulator.chance(0.2),
+                IntStream.range(0, 3).mapToObj(accounts::ofRank).toList(),
+                accounts::check);
         simulator.count(accounts.declined() > 0 ? "seeds with declined transfers" : "seeds with ample balances");
     }
 

@@ -199,7 +199,8 @@ class FarTransactionTest {
         cluster.runFor(Duration.ofMillis(300));
 
         assertThat(between).isCompleted();
-        assertThat(cluster.result(later).timestamp()).isGreaterThan(cluster.result(earlier).timestamp());
+        assertThat(cluster.result(later).timestamp())
+                .isGreaterThan(cluster.result(earlier).timestamp());
     }
 
     @Test

@@ -77,7 +77,8 @@ class HotAccountsTest {
     }
 
     private void sendThroughGateways(Accounts accounts, int perSecond, Supplier<Write> next) {
-        List<AsyncClient> gateways = Stream.generate(() -> ContentionScenario.gateway(cluster.simulator.pick(cluster.nodes)))
+        List<AsyncClient> gateways = Stream.generate(
+                        () -> ContentionScenario.gateway(cluster.simulator.pick(cluster.nodes)))
                 .limit(30)
                 .toList();
         accounts.sendFor(Duration.ofSeconds(3), perSecond, () -> cluster.simulator.pick(gateways), () -> {

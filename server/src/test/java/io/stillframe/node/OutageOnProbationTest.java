@@ -256,11 +256,16 @@ class OutageOnProbationTest {
     }
 
     private static CompletableFuture<Response> prepare(TestNode leader, long number, Key... keys) {
-        Write part = new Write(List.of(), Stream.of(keys).<Step>map(key -> new Step.Increment(key, 1)).toList(), true);
+        Write part = new Write(
+                List.of(),
+                Stream.of(keys).<Step>map(key -> new Step.Increment(key, 1)).toList(),
+                true);
         CompletableFuture<Response> vote = new CompletableFuture<>();
         leader.process
                 .newLoop("caller")
-                .execute(() -> leader.node.ranges().serve(new Request.Prepare(new TryId(1, number), COUNT, part, true, 0), vote::complete));
+                .execute(() -> leader.node
+                        .ranges()
+                        .serve(new Request.Prepare(new TryId(1, number), COUNT, part, true, 0), vote::complete));
         return vote;
     }
 

@@ -198,7 +198,8 @@ final class Turns {
         private void onOutcome(WriteOutcome outcome) {
             if (outcome instanceof WriteOutcome.Held) {
                 places.values().forEach(place -> place.setProposed(false));
-                alone = ++refusals >= REFUSALS_OF_A_DEBIT_MAX || uses.values().stream().noneMatch(KeyUse::isGuarded);
+                alone = ++refusals >= REFUSALS_OF_A_DEBIT_MAX
+                        || uses.values().stream().noneMatch(KeyUse::isGuarded);
                 queue();
             } else {
                 end(outcome);

@@ -51,7 +51,8 @@ final class WaitingLines {
         /** Whether a lower ticket has this claim or a stronger one. */
         boolean hasBefore(long ticket, Claim least) {
             for (Map.Entry<Claim, NavigableSet<Long>> claiming : tickets.entrySet()) {
-                if (claiming.getKey().compareTo(least) >= 0 && claiming.getValue().lower(ticket) != null) {
+                if (claiming.getKey().compareTo(least) >= 0
+                        && claiming.getValue().lower(ticket) != null) {
                     return true;
                 }
             }

@@ -150,8 +150,7 @@ final class Try implements Proposal.Stamper {
 
     private void send(Part part, boolean patient, int waitsLeft) {
         coordinator.send(
-                new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.after()),
-                vote -> {
+                new Request.Prepare(id, transaction.anchor, part.write(), patient, transaction.after()), vote -> {
                     if (waitsLeft > 1 && phase == Phase.PREPARING && FailureKind.KEYS_HELD.matches(vote)) {
                         send(part, patient, waitsLeft - 1);
                     } else {
@@ -249,7 +248,8 @@ final class Try implements Proposal.Stamper {
     }
 
     private void onConflict(int partsHeld, @Nullable Part lost) {
-        boolean isSmall = spanCheck == null && transaction.attempt.write().steps().size() <= TRANSFER_STEPS_MAX;
+        boolean isSmall =
+                spanCheck == null && transaction.attempt.write().steps().size() <= TRANSFER_STEPS_MAX;
         List<Key> accounts = lost != null && isSmall ? lost.sharedKeys() : List.of();
         transaction.onConflict(stride.afterConflict(partsHeld, accounts.isEmpty() ? null : accounts.getFirst()));
     }
@@ -272,7 +272,8 @@ final class Try implements Proposal.Stamper {
         own = null;
         validBefore = 1;
         propose(decisionOf(0, List.of()), transaction.after(), true, outcome -> {
-            if (outcome instanceof WriteOutcome.Answer(Response.Failure failure) && failure.code() == ErrorCode.KEYS_HELD) {
+            if (outcome instanceof WriteOutcome.Answer(Response.Failure failure)
+                    && failure.code() == ErrorCode.KEYS_HELD) {
                 transaction.onFollowed(stamp);
             } else {
                 onNotCommitted(outcome);
@@ -294,7 +295,8 @@ final class Try implements Proposal.Stamper {
 
     /** A false condition is logged too: an earlier attempt may have been applied, and a later one must not be. */
     private void logDecision(long falseAt, List<Span> spans) {
-        long above = Math.max(transaction.after(), Math.max(newestVote, falseAt == SpanCheck.FROM_NOW_ON ? 0 : falseAt));
+        long above =
+                Math.max(transaction.after(), Math.max(newestVote, falseAt == SpanCheck.FROM_NOW_ON ? 0 : falseAt));
         boolean patient = spanCheck == null;
         for (Span span : spans) {
             patient &= span.start().isBefore(transaction.anchor);
