@@ -66,3 +66,16 @@ Each cell is the p99 in ms, through 30 gateways, for a few seconds at a fixed ra
 
 The 60 nodes had a second trouble, which the simulator cannot show: a charge took 1.2 s *in the median*. One node coordinates all 25,000 charges a second, and four quiet cores manage 38,000. That node was probably out of CPU,
 which also lengthens every hold. It is not cured, and the run has not been repeated.
+
+## The queues that stay
+
+Eight queues ordered writes by key. The aim was one in the client and one at the range. `Session`'s and `TransactionOrder` became `KeyQueues`, and Java clients no longer pass through `KeyLines`.
+`WriteOperation`'s flags became five states. The others were kept:
+
+| Queue | Why |
+|---|---|
+| `KeyLines` in a gateway | Switched off, 5,000 connections on five keys had 1,513 `MSET`s refused. So were 16 of 100 puts of other keys, and others waited 2.5 s. With it none was refused, and the slowest put took 40 ms |
+| `KeyLines` in a coordinator | Switched off, 450 clients kept writes of other keys waiting for over a second, in `ContendedTransactionsTest` |
+| `Followers` | It orders by client, not by key. Without it a transaction follows another only by a round trip to its client |
+| `Sequencer` | It orders a Redis connection's reads and scans too. Not tried |
+| `RunLine` | It lets callers of `run` take turns at running their code, and orders no writes. Not tried |
