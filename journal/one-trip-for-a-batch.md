@@ -120,7 +120,8 @@ The scenario keeps no parity, and has large batches and frequent starts, which a
 
 The simulator tore every write at 32 bytes, which no disk does, and the ring could not be told from damage under that. Writes that consist of whole sectors now tear at 512. The log's own still tear at 32.
 
-Eighteen errors were planted, one at a time. 500 seeds caught fifteen, the rarest in 3 seeds. The other three showed gaps in the tests: a mend that is not synced, a half-made ring under new notes, and a rare tear.
+Eighteen errors were planted, one at a time. 500 seeds caught fifteen, the rarest in 3 seeds. One more, a rare tear taken for damage, took 3,000 seeds.
+The last two showed gaps in the tests, which now catch them: a mend that is not synced, and a half-made ring under new notes.
 
 **What nothing can tell:** the disk drops the copy's write, and the log's end is damaged too. A dropped note had the same effect.
 
@@ -128,4 +129,4 @@ Eighteen errors were planted, one at a time. 500 seeds caught fifteen, the rares
 
 The copy is 110% of a batch, and at least 8 KiB, where the note was 4. A start writes 2 MiB. Entries that have left memory are read from the disk the first time, where a roomy page cache used to have them.
 
-A faster log also let a follower with a tiny disk fill it in `DiskSpaceTest`: it took appends of 512 KiB while any room was left. An append's own size now counts.
+A faster log also let a follower with a tiny disk fill it in `DiskSpaceTest`, which showed [an older fault](bugs/mass-deletes-fill-the-disk.md#a-followers-last-append).

@@ -30,6 +30,14 @@ A disk of 512 MiB beside two of 3 GiB kept at least 34 MiB. A lone disk of 256 M
 **Cost.** Deletes are refused up to 128 MiB sooner. A node with no ballast left and no history to collect needs that much freed by hand. With under 16 GiB to spare,
 deletes are paced by flushes and measurements. A follower takes a quarter of its spare room in about a second at most, so a nearly full one falls behind sooner.
 
+## A follower's last append
+
+**Found by** `aBurstOfDeletesFillsNoDisk`, once [a faster log](../one-trip-for-a-batch.md) had changed its timing. A follower's disk of 16 MiB was overdrawn by 412 KiB.
+
+**Cause.** A follower took an append while any room was left. An append has up to 512 KiB and is stored twice, and that disk's floor is 1 MiB.
+
+**Fix.** Once half of the room is taken, an append's own size counts. Over five seeds the least free space rose by 113 to 811 KiB, to at least 1.5 MiB. With or without the log's copy, it had differed by under 30 KiB.
+
 ## A disk of 256 MiB
 
 **Found by** a tester of the fix above. Deletes were refused at 25 MiB free, the retention was cut, and the node exited about 20 s later, in three runs of three.
