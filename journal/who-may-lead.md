@@ -79,7 +79,8 @@ of applying, which a hot range raises too, so they still move only some leases.
 `UndoingTest.alsoOnceItsReserveIsUsedUp` failed with one seed of twenty, against none before.
 
 **Beside 0.7.1.** A peer without a report is taken to be well, so an upgraded node judges itself at once. If all links are slow alike, the first third of the nodes to be upgraded may thus give their leases away until
-more have been. `OlderPeers` answers the old detectors' calls, so an old node still gives way for the three faults that it knows, and for no other.
+more have been. On three real nodes that shared full cores, the only upgraded one did so for lack of CPU. So it now asks old peers for that one figure, as they do.
+An upgraded node that clients cannot reach needs an upgraded follower to relay them. `OlderPeers` answers the old detectors' calls, so an old node still gives way for the three faults that it knows, and for no other.
 
 **Cost.** About 30 bytes on each answer to a heartbeat, and a byte or two for each peer. Four `getsockopt` calls a second for each link. One more atomic addition for each frame to a peer. Nothing else is on a request's path.
 

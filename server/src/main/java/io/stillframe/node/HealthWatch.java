@@ -62,7 +62,7 @@ final class HealthWatch implements AutoCloseable {
     }
 
     private void review() {
-        List<PeerHealth> peers = exchange.survey();
+        List<PeerHealth> peers = olderPeers.withCpuDelays(exchange.survey());
         replicas.links().countPackets(exchange::onPackets);
         probes.review(peers.stream().map(PeerHealth::node).toList(), replicas.links()::takeStalled);
         Ruling before = judge.ruling();

@@ -108,7 +108,7 @@ public final class LeadJudge {
         if (symptom == Symptom.DISTANT && evidence.zone() == HealthEvidence.Zone.LEADS && isWholeZoneFar(evidence)) {
             return Finding.NEEDED;
         }
-        if (2 * figure < symptom.limit) {
+        if (!symptom.isNoticeable(figure)) {
             long fit = peers.stream()
                     .filter(peer ->
                             !peer.refusesLeases() && !peer.reportOrBlank().suspect())
@@ -185,7 +185,7 @@ public final class LeadJudge {
         List<Integer> near = new ArrayList<>();
         List<Integer> far = new ArrayList<>();
         for (PeerHealth peer : evidence.peers()) {
-            (2 * peer.distance().worst() < Symptom.DISTANT.limit ? near : far).add(peer.node());
+            (Symptom.DISTANT.isNoticeable(peer.distance().worst()) ? far : near).add(peer.node());
             if (peer.reportOrBlank().isolated().contains(peer.node())) {
                 isolated.add(peer.node());
             }

@@ -26,6 +26,11 @@ public enum Symptom {
         this.limit = limit;
     }
 
+    /** From half the limit on, a node may be a suspect. */
+    public boolean isNoticeable(long figure) {
+        return 2 * figure >= limit;
+    }
+
     /** Follows a node's name. */
     String describe(long figure) {
         return switch (this) {

@@ -56,6 +56,24 @@ class LeadJudgeTest {
         assertThat(grades()).filteredOn(Grade.FAILING::equals).hasSizeBetween(1, 2);
     }
 
+    @Test
+    void aNodeBesideOlderPeersGivesWayOnlyIfThoseHaveMoreCpu() {
+        SymptomFigure none = SymptomFigure.NONE;
+        SymptomFigure late = SymptomFigure.of(STARVED);
+        for (long peersDelay : List.of(STARVED, WELL)) {
+            LeadJudge judge = new LeadJudge(0);
+            List<PeerHealth> peers = IntStream.of(1, 2)
+                    .mapToObj(peer -> new PeerHealth(peer, false, null, late, none, none).withCpuDelay(peersDelay))
+                    .toList();
+            for (int review = 0; review < 8; review++) {
+                judge.review(
+                        new HealthEvidence(List.of(), peers, Set.of(), Set.of(), late, none, Zone.UNSET, Set.of()),
+                        review * LeadJudge.PERIOD.toNanos());
+            }
+            assertThat(judge.ruling().reasons()).hasSize(peersDelay == WELL ? 2 : 0);
+        }
+    }
+
     private void cluster(int size) {
         judges = IntStream.range(0, size).mapToObj(LeadJudge::new).toList();
     }
