@@ -25,6 +25,7 @@ failure   `time`, `what`, `detail`: something that had to work and did not. If i
 retention `seconds`: the cluster's `history.retention`.
 setting   `name`, `value` (a number of bytes or seconds), and the `start` and `end` of the change.
 reshape   `action` (split, merge or move-lease), `key`, `start`, `end`, `error`.
+moving    `node`, `start`: a move of a lease to that node has begun.
 probe     `caller` (a role, stranger or nobody), `what` it asked for, the `request`, `start`, `end`, `error`.
 metrics   `node`, `start`, `end`, and the fields of `recorder.monitor.METRICS` that the node gave.
 jobs      `start`, `end`, and the jobs that `changed` since the last listing.
@@ -66,6 +67,11 @@ class Writer:
         Path(folder).mkdir(parents=True, exist_ok=True)
         self._file = open(Path(folder, name + ".jsonl"), "x", buffering=1)
         self._lock = threading.Lock()
+        self._kept: dict[str, list[dict]] = {}
+
+    def keep(self, event_type: str) -> list[dict]:
+        """A list to which events of this type are also added from now on."""
+        return self._kept.setdefault(event_type, [])
 
     def add(self, event_type, **fields):
         self.copy({"type": event_type, **fields})
@@ -74,6 +80,8 @@ class Writer:
         line = json.dumps(event, separators=(",", ":"))
         with self._lock:
             self._file.write(line + "\n")
+            if event["type"] in self._kept:
+                self._kept[event["type"]].append(event)
 
 
 def read(folder):

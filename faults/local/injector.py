@@ -28,6 +28,7 @@ LONG_OUTAGE_SECONDS = 40
 REPLAY_SECONDS = 12
 BAD_NODE_SECONDS = 15
 PROBATION_SECONDS = 330
+LEASE_MOVE_SECONDS = 30
 
 
 class Injector:
@@ -36,6 +37,7 @@ class Injector:
         self._record = record
         self._new_program = new_program
         self._drills = drills
+        self._lease_moves = record.keep("moving")
 
     def kill(self, victims, change_disk=lambda folder: None, lasts=None):
         for node in victims:
@@ -422,7 +424,7 @@ class Injector:
         self._bad_node(*victims, lambda router, own, others: router.set_loss(own, others, 0.05))
 
     def late_node(self, victims: list[FaultyNode]) -> None:
-        self._bad_node(*victims, lambda router, own, others: router.set_delay(own, others, 100))
+        self._bad_node(*victims, lambda router, own, others: router.set_delay(own, others, 100), takes_moves=True)
 
     def flapping_node(self, victims: list[FaultyNode]) -> None:
         def flap(router: network.Router, own: list[network.Host], others: list[network.Host]) -> None:
@@ -436,30 +438,39 @@ class Injector:
     def unreachable_node(self, victims: list[FaultyNode]) -> None:
         self._bad_node(*victims, lambda router, own, _: router.set_loss(own, [isolation.RECORDER], 1))
 
-    def _bad_node(self, node: FaultyNode, harm: Callable[..., None]) -> None:
-        """The harm is done again and again. `status` must name the node, which must lead nothing."""
+    def _bad_node(self, node: FaultyNode, harm: Callable[..., None], takes_moves: bool = False) -> None:
+        """The harm is done again and again. `status` must name the node, which must lead nothing.
+
+        A node that is only far `takes_moves`: it keeps the leases that the recorder moves to it as an operator.
+        """
         others = [other for other in self._cluster.nodes if other is not node]
         elsewhere = dataclasses.replace(self._cluster.cli, addresses=[other.address for other in others])
         node_id, over = self._cluster.id_of(node), threading.Event()
         # A node keeps its leases while too many others are still on probation for earlier faults.
         wait_until("no node gives its leases away", lambda: not _givers(self._cluster.status()), PROBATION_SECONDS)
         hosts = [isolation.RECORDER, *(other.host for other in others)]
+        moved_since = time.monotonic() - LEASE_MOVE_SECONDS
 
         def keep_harming() -> None:
             while not over.wait(0.01):
                 harm(router, [node.host], hosts)
 
+        def require_no_leases() -> None:
+            status = elsewhere("status")
+            [leases] = [item["leases"] for item in status["nodes"] if item["id"] == node_id]
+            moved = sum(move["node"] == node_id and move["start"] > moved_since for move in self._lease_moves)
+            if leases > (moved if takes_moves else 0) or node_id not in _givers(status):
+                raise Failed(f"node {node_id} is bad, and should lead nothing: {status}")
+
         with isolation.routed(node.host, hosts) as router, concurrent.futures.ThreadPoolExecutor() as pool:
             harming = pool.submit(keep_harming)
             try:
                 time.sleep(BAD_NODE_SECONDS)
-                status = persist(lambda: elsewhere("status"), HEAL_SECONDS)
+                if not self._is_mixed():
+                    persist(require_no_leases, 2)  # A range that it leads may just have been split.
             finally:
                 over.set()
             harming.result()
-        [leases] = [item["leases"] for item in status["nodes"] if item["id"] == node_id]
-        if not self._is_mixed() and (leases or node_id not in _givers(status)):
-            raise Failed(f"node {node_id} is bad, and should lead nothing: {status}")
 
     def _is_mixed(self) -> bool:
         return any(node.program != self._new_program for node in self._cluster.nodes)

@@ -32,6 +32,7 @@ class Reshaper:
 
     def move_lease(self):
         node = random.choice(self._cli("node", "list")["nodes"])
+        self._record.add("moving", node=node["id"], start=time.monotonic())
         self._ask("move-lease", random.choice(keyspace.BOUNDARIES), "--to", node["id"])
 
     def _starts(self):

@@ -15,7 +15,6 @@ import io.stillframe.sim.Scenario;
 import io.stillframe.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class OutliersTest {
@@ -24,13 +23,10 @@ class OutliersTest {
 
     private TestCluster cluster;
 
+    /** {@code SimulationTest} runs the first four seeds, which have the other faults. */
     @Test
-    void aBadNodeGivesUpItsLeasesAndEarnsThemBack() {
-        assertThat(LongStream.rangeClosed(1, 5)
-                        .mapToObj(Scenario.OUTLIERS::run)
-                        .flatMap(run -> run.counts().keySet().stream())
-                        .filter(event -> event.startsWith("nodes that recovered")))
-                .hasSize(5);
+    void aLossyNodeGivesUpItsLeasesAndEarnsThemBack() {
+        assertThat(Scenario.OUTLIERS.run(5).counts()).containsKey("nodes that recovered from being LOSSY");
     }
 
     @Test
