@@ -55,10 +55,15 @@ public final class RejoinCalls {
     /**
      * The backups that show which keys there were at the fork.
      *
+     * @param chain empty for the cluster's own state of that time
      * @param inheritedThrough if they are the successor's, the time after which a row is its own write. Otherwise {@link #OF_THE_FORK}
      */
     public record Reference(List<String> chain, long asOf, long inheritedThrough) {
         public static final long OF_THE_FORK = Long.MAX_VALUE;
+
+        public boolean inOwnHistory() {
+            return chain.isEmpty();
+        }
     }
 
     /** Asks any node for the first of them in a span. A delete has the time {@code at}, since its own is gone. */

@@ -56,7 +56,7 @@ public final class Protections {
     OptionalLong neededBy(Job job) {
         Order order = job.order();
         if (job.plan() instanceof RestorePlan plan && plan.rejoin() != null && !job.hasEnded()) {
-            return OptionalLong.of(plan.rejoin().wholeFrom());
+            return OptionalLong.of(plan.rejoin().oldestRead());
         }
         if (job.kind().loadsKeys()) {
             return mayGoBack(job) ? OptionalLong.of(job.restore().baselineAt()) : OptionalLong.empty();

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a former source gets to its successor's state, in its job's plan.
  *
- * @param wholeFrom from when this cluster still has every version. The job keeps them from being collected
+ * @param wholeFrom from when this cluster still has every version.
  * @param unsaved null once the writes since the fork may be dropped
  */
 record Rejoin(Fork fork, long wholeFrom, @Nullable Unsaved unsaved) {
@@ -21,6 +21,15 @@ record Rejoin(Fork fork, long wholeFrom, @Nullable Unsaved unsaved) {
 
     boolean reachesFork() {
         return wholeFrom == fork.forkedAt();
+    }
+
+    /** The oldest time that the job or its command reads. */
+    long oldestRead() {
+        return unsaved != null
+                        && unsaved.reference() != null
+                        && unsaved.reference().inOwnHistory()
+                ? fork.forkedAt()
+                : wholeFrom;
     }
 
     Rejoin with(@Nullable Unsaved next) {

@@ -72,7 +72,10 @@ record RejoinPlanner(Term term, Ledger ledger, Inheritance inheritance) {
 
     private Job comparing(Job job, RejoinSource source, RejoinCalls.@Nullable Reference reference, long checkedAt) {
         Fork fork = source.fork();
-        Rejoin rejoin = new Rejoin(fork, wholeFrom(fork.forkedAt(), checkedAt), unsaved(job, reference));
+        RejoinCalls.Reference best = hasStateAt(fork.forkedAt())
+                ? new RejoinCalls.Reference(List.of(), fork.forkedAt(), RejoinCalls.Reference.OF_THE_FORK)
+                : reference;
+        Rejoin rejoin = new Rejoin(fork, wholeFrom(fork.forkedAt(), checkedAt), unsaved(job, best));
         return planned(job, source.newest(), source.asOf(), checkedAt, rejoin);
     }
 
@@ -94,6 +97,13 @@ record RejoinPlanner(Term term, Ledger ledger, Inheritance inheritance) {
         boolean broken = term.cluster().tags().isForeign(forkedAt)
                 || ledger.breaks().all().stream().anyMatch(period -> hidesChangesAfter(oldest, period));
         return broken ? now : oldest;
+    }
+
+    /** A later repair stops a feed, but may leave that state. */
+    private boolean hasStateAt(long time) {
+        return time >= term.leader().gcThreshold()
+                && !term.cluster().tags().isForeign(time)
+                && ledger.breaks().all().stream().noneMatch(period -> period.contains(time));
     }
 
     /** A backup inside a load has none of its rows, although some are stamped earlier. */

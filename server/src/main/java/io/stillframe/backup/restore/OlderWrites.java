@@ -64,13 +64,10 @@ public final class OlderWrites {
             MemoryBudget memory) {
         cluster.handle(ReadOlder.class, Role.ADMIN, call -> {
             Validation.checkSpan(call.span());
-            RestoreRows stored = StoredRows.at(
-                    new Fence(sender, call.older().job()),
-                    call.span(),
-                    call.older().at());
+            Fence fence = new Fence(sender, call.older().job());
             return Futures.on(cluster.loop(), memory.reserve(MEMORY_BYTES))
                     .thenCompose(room ->
-                            Futures.attempt(() -> read(call, stored, archives)).whenComplete((_, _) -> room.close()))
+                            Futures.attempt(() -> read(call, fence, archives)).whenComplete((_, _) -> room.close()))
                     .exceptionallyCompose(failure -> {
                         Trouble trouble = Trouble.of(failure);
                         return Futures.failed(
@@ -79,11 +76,14 @@ public final class OlderWrites {
         });
     }
 
-    private static CompletableFuture<OlderPage> read(ReadOlder call, RestoreRows stored, Archives archives) {
+    private static CompletableFuture<OlderPage> read(ReadOlder call, Fence fence, Archives archives) {
         Older older = call.older();
         Reference reference = older.reference();
-        if (reference == null) {
-            return new OlderWrites(older, new SideBySide(RestoreRows.NONE, stored), archives.loop()).fillPage();
+        RestoreRows stored = StoredRows.at(fence, call.span(), older.at());
+        if (reference == null || reference.inOwnHistory()) {
+            RestoreRows atFork =
+                    reference == null ? RestoreRows.NONE : StoredRows.at(fence, call.span(), older.forkedAt());
+            return new OlderWrites(older, new SideBySide(atFork, stored), archives.loop()).fillPage();
         }
         Location location = Location.parse(older.uri(), older.keyFile());
         CompletableFuture<Archive> opened = archives.open(location);

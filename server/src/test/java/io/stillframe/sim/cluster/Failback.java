@@ -23,9 +23,11 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** After a promotion beside a source that has run on: that one stops, rejoins as a standby, and is promoted in turn. */
@@ -222,6 +224,27 @@ final class Failback {
         Ledger applied = former.world().ledger();
         Map<Key, Version> replayed = new TreeMap<>();
         applied.select(Span.ALL, Selection.stateAt(forkedAt)).forEach(row -> replayed.put(row.key(), row));
+        RejoinCalls.Reference reference =
+                dropped.older() == null ? null : dropped.older().reference();
+        if (reference != null && reference.inheritedThrough() != RejoinCalls.Reference.OF_THE_FORK) {
+            // With the fork's history and backups gone, nothing shows the old delete of a key that the successor has
+            // written.
+            simulator.count("rejoins without the fork's state");
+            Set<Key> live =
+                    contentsOf(applied.select(Span.ALL, Selection.stateAt(dropped.from())), dropped.from()).stream()
+                            .map(Version::key)
+                            .collect(Collectors.toSet());
+            successor
+                    .world()
+                    .ledger()
+                    .select(Span.ALL, Selection.changes(reference.inheritedThrough(), reference.asOf()))
+                    .stream()
+                    .map(Version::key)
+                    .filter(key -> !live.contains(key))
+                    .forEach(replayed::remove);
+        } else if (reference != null && reference.inOwnHistory()) {
+            simulator.count("rejoins across a repair");
+        }
         saved.forEach(version -> replayed.put(version.key(), version));
         assertThat(contentsOf(replayed.values(), dropped.until()))
                 .as("the fork's state with the saved writes")
