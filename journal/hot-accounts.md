@@ -67,6 +67,37 @@ Each cell is the p99 in ms, through 30 gateways, for a few seconds at a fixed ra
 The 60 nodes had a second trouble, which the simulator cannot show: a charge took 1.2 s *in the median*. One node coordinates all 25,000 charges a second, and four quiet cores manage 38,000. That node was probably out of CPU,
 which also lengthens every hold. It is not cured, and the run has not been repeated.
 
+## On real processes
+
+Three durable nodes had three cores each, and the generator three, on a VM whose other cores were overloaded. So everything cost twice the CPU that it does on a quiet machine. Each figure is one run of
+`bench/transfers --keys 200000 --seconds 6 --rate 30000`. The new build also has other changes since 0.7.1, and in its second run a log that syncs once for each batch.
+
+| | 0.7.0, which keeps no order | 0.7.1 | Now |
+|---|--:|--:|--:|
+| Skewed, a second | 8,909, 8,500 | 3,877 | 11,062, 10,928 |
+| Skewed, p99 ms | 2,294, 2,540 | 1,868 | 524, 494 |
+| Uniform, a second | 25,782, 28,379 | 18,762 | 24,702, 26,164 |
+| With the fee account, a second | 22,518 | | 18,750 |
+| Puts, a second | 152,583 | | 119,469 |
+| Ledger mix: p50 of a put, `pay` and `charge`, ms | 5.9, 17.0, 18.2 | | 5.6, 13.7, 14.8 |
+| The same, p99 | 17.5, 38.1, 38.1 | | 22.4, 35.6, 41.5 |
+
+## The roofline
+
+| A transfer between two ranges needs | Against a put | So |
+|---|---|---|
+| Three rounds: prepare, decision, outcome | One, and asking the time | A median of 2.5 times a put's, as measured. Tails do not add up, so p99 was 1.6 to 1.9 times |
+| Three entries on three replicas, and up to three requests | One and one | 164 µs in the runs above, where a put took 55. It takes 285, of which the coordinator has 43. It also reads two keys on every replica |
+
+Twelve cores would make 110,000 a second at 109 µs each, and take about 150 when quiet. **That aim is missed, and nothing here made uniform transfers cheaper.** A new profile was as flat as [the last](transactions.md#speed):
+the largest item, finding keys' newest versions, had about 5% of the serving threads' samples. These were reasoned, and not built:
+
+| Idea | Why not |
+|---|---|
+| Ask for the sums without waiting for the outcome's entry | It saves a sync, but adds a request and a lease's confirmation. A decision can be forgotten only once that entry is applied |
+| Hold a cold account alone, so that its vote has its sum | Two rounds and no read afterwards. But warm accounts and charges would still take three, and they set p99 |
+| One entry for a range's outcomes | At the peak a range gets one or two a millisecond, and the answer waits for it |
+
 ## The queues that stay
 
 Eight queues ordered writes by key. The aim was one in the client and one at the range. `Session`'s and `TransactionOrder` became `KeyQueues`, and Java clients no longer pass through `KeyLines`.
