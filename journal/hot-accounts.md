@@ -28,6 +28,7 @@ The last two were not built. What remains are the transfers between two hot acco
 
 - **A credit queues only behind an unfinished debit.** Otherwise one stuck credit would hold up a fee account. A debit could have named all the credits before it, but 0.7.1 refuses a write that names more
   than it has keys. This way no message and no entry changes.
+- **Beside 0.7.1.** With its coordinators, the new client made 2,931 transfers a second in the first case, where the old client made 2,073.
 - **Waiting with votes can deadlock,** which is why it [had been rejected](following-a-transaction.md). So a try lets go when one ahead of it meets a conflict, and in any case after 40 ms plus twice the time of its votes.
   All behind it let go too, and prepare again together. Otherwise the line would stay at one transaction a round for good.
 - **A false vote may have come too soon.** It used to send the write back, and with it all that followed. Now the coordinator logs a decision that is outdated from the start. Every release screens that for its order

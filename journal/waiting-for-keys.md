@@ -8,7 +8,7 @@ client's window, in its coordinator's, and in two nodes' backlogs. So the window
 |---|---|
 | Nodes report which requests wait for keys | It needs a new message, and the waiters still fill the nodes. Reasoned |
 | A gateway orders all its transactions by key, as a Java client does | Debits would no longer share a key, and one write to a range that is down would stop others for 20 s. Reasoned |
-| **Each sender has two in flight for such a key** | Chosen. `KeyLines` serves both clients and coordinators |
+| **Each sender has two in flight for such a key** | Chosen. `KeyLines` serves both gateways and coordinators |
 
 - Keys of the anchor's range, increments and reads have no line, since they are not held alone.
 - After 4 s, or when a range does not answer, [others pass a transaction](bugs/stuck-transactions-shut-the-lines-of-healthy-keys.md).

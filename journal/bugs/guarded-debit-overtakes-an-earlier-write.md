@@ -10,4 +10,4 @@
 
 **Test.** `FarTransactionTest.aGuardSeesItsClientsEarlierCreditAndNotItsLaterDebit`.
 
-**Cost.** One client's transfers across groups now take turns on an account that one of them guards. Separate clients still share it.
+**Cost.** One client's transfers across groups took turns on an account that one of them guards. They now [share their rounds](../hot-accounts.md) where that account is their anchor.
