@@ -59,6 +59,10 @@ Each cell is the p99 in ms, through 30 gateways, for a few seconds at a fixed ra
 | **Four generations, and up to nine such retries** (eight were kept) | **831** | **1,064** | |
 | That, and the other parts wait six times as long | 970 | 1,064 | |
 | That, and instead a debit's decision waits patiently | 877 | 1,132 | |
+| As it was kept, with the log's single sync | 962 | 1,185 | 240 |
+| The same for 16 s | 1,351 | 1,246 | |
+
+Through 200 Java clients, which also keep their order, the first case fell from 9,294 with five refusals to 1,651 with none. So the line no longer grows, but its p99 is still five to ten times a lone transfer's.
 
 - **A design that lost** let debits pass the credits that wait, and kept all credits out until those debits were answered. It halved the second case, but through Java clients took the first from 9.3 s to 11 s.
   Every transfer between two hot accounts then meets two closed doors. It was a switch in a trial build, and was not committed.
