@@ -42,3 +42,8 @@ They are paused and start afresh, so they hold no history and keep no copy besid
 
 Sent to the successor by mistake, the command would drop all business since the failover. The ledgers allow that direction too, since a promoted standby could revert to its own birth. It is refused instead:
 the collection's owner must descend from this cluster, by a fork that is no earlier than this cluster's last birth. So a standby that was promoted for a drill still needs a full copy.
+
+## Measured
+
+`bench/drill local --nodes 1 --keys 100000 --rate 1000`, once, on three busy cores: the restarted source was closed 10.4 s after its process was started, the command saved 369 versions in 2.3 s, and the
+cluster followed within 5.7 s. Nothing larger than 56 MB has been rejoined, so that the time does not grow with the data is only reasoned. A test shows that no file of the full is read.
