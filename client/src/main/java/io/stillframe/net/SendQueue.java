@@ -1,7 +1,5 @@
 package io.stillframe.net;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,6 +8,8 @@ import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's unsent frames. Any thread adds; the connection's loop packs them into few, large writes. */
@@ -31,7 +31,6 @@ final class SendQueue {
 
     /** Of a direct tail, which is not copied. TLS encrypts this much at once. */
     private static final int UNCOPIED_BYTES_MAX = 1 << 20;
-
 
     private record Frame(byte[] head, ByteBuffer tail) {
         int length() {
