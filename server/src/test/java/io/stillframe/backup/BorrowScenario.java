@@ -71,6 +71,7 @@ public final class BorrowScenario {
     private @Nullable TestCluster former;
     private long outageEndsNanos;
     private boolean pinned;
+    private boolean deleted;
     private boolean inherited;
 
     public BorrowScenario(Simulator simulator) {
@@ -200,7 +201,7 @@ public final class BorrowScenario {
         inherited = !owner.call(new ScheduleCalls.ListSchedules()).schedules().isEmpty();
         ScheduleInfo resumed = owner.call(
                 inherited
-                        ? new ScheduleCalls.ResumeSchedule(1, true)
+                        ? new ScheduleCalls.ResumeSchedule(schedule().schedule(), true)
                         : new ScheduleCalls.AddSchedule(1, URI, true, options()));
         assertThat(resumed.borrowed()).as("%s", resumed).isNotNull();
         long bornAt = resumed.lastSuccess();
@@ -238,6 +239,7 @@ public final class BorrowScenario {
             if (!others.isEmpty()) {
                 archive.deletions().delete(Set.of(simulator.pick(others).id()), 0, Runnable::run);
                 simulator.count("deletions: done");
+                deleted = true;
             }
         } catch (ArchiveException refusal) {
             simulator.count(
@@ -320,8 +322,9 @@ public final class BorrowScenario {
             assertThat(open(far).verify(null, Runnable::run).problems()).isEmpty();
         }
         assertThat(owner.status().warnings())
-                .noneMatch(
-                        warning -> warning.contains("differ") || warning.contains("gap") || warning.contains("borrow"));
+                .noneMatch(warning -> warning.contains("differ")
+                        || (warning.contains("gap") && !deleted)
+                        || warning.contains("borrow"));
         look(files);
         assertThat(open(files).verify(null, Runnable::run).problems()).isEmpty();
     }
