@@ -69,3 +69,5 @@ An owner that backs up only hourly is not seen. A file that the owner must answe
 The simulator's store answers at once, which hid the real cost. On real processes, on a machine with a load of over 100, and with a stand-in bucket that took about 45 ms a request,
 the command took 10.2 s. A write after it was saved at 13.0 s. Outside the watch of 4 s, about 90 requests went one after another, and 50 of them only borrowed the full. That now rests on
 one reading of the log, and leaves the ordinary publisher for a lost race. Each look at the owner reads the log once and not three times. The command then took 7.9 s, of which 1.4 s went to starting it. Earlier writes were listed at 9.5 s, and the later one was saved at 10.9 s.
+
+With a folder, on the same crowded machine, `bench/drill local --nodes 1 --keys 200000 --rate 500 --seconds 6` took 4.7 s for the command, and saw a later write saved at 8.9 s. Both include starting commands. No run had quiet cores.
