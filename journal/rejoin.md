@@ -29,7 +29,7 @@ feed would not list them.
 
 These were reasoned, and only the last was built. Its price is that a cancel leaves the cluster closed. That is the safer end for a cluster that has a successor.
 
-Beyond the retention, values still have their timestamps, so only deletes need a reference. The best is the former source's own state at T, and then its backup of that. At first only the backup was tried, and a `free` seed with a repair missed two deletes that the history still showed. If that has been pruned, the successor's rows
+Beyond the retention, values still have their timestamps, so only deletes need a reference. The best is the former source's own state at T, and then its backup of that. At first only the backup was tried, and a `free` seed with a repair and four hours of retention missed two deletes. If that has been pruned, the successor's rows
 that are stamped up to its birth stand in. A key that one side deleted long ago and the other has overwritten then leaves no trace anywhere.
 Any node compares a part, and keeps nothing between pages, so the command spreads the work and survives a node's loss.
 

@@ -13,6 +13,7 @@ import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.Policy;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RejoinCalls;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.protocol.Key;
@@ -179,6 +180,31 @@ class RejoinTest extends FailoverFixture {
         assertThat(read(cluster, begun)).hasSize(40);
         promote(cluster, confirm(cluster, begun));
         assertThat(cluster.contents()).isEqualTo(third.contents()).hasSize(40);
+    }
+
+    @Test
+    void afterARepairItsOwnHistoryShowsTheDeletesOfKeysThatTheSuccessorHasWritten() {
+        pass(5);
+        List<Version> lost = writeOn(cluster);
+        put(next, key(15));
+        takeOver(next);
+        pass(5);
+        List<TestNode> gone = cluster.nodes.subList(0, 2);
+        List<Integer> ids = gone.stream().map(TestNode::id).toList();
+        gone.forEach(TestNode::cutPower);
+        cluster.until(
+                () -> new RepairRanges(ids, null, null, false, false, true, false),
+                report -> report.waitingFor() == null);
+
+        RejoinCalls.Rejoining begun = beginRejoin(cluster);
+        assertThat(begun.dropped().older().reference().inOwnHistory()).isTrue();
+        assertThat(read(cluster, begun))
+                .containsExactlyInAnyOrder(
+                        lost.get(1),
+                        lost.get(2),
+                        new Version(key(15), begun.dropped().from(), null));
+        promote(cluster, confirm(cluster, begun));
+        assertThat(cluster.contents()).isEqualTo(next.contents());
     }
 
     @Test
