@@ -27,6 +27,11 @@ public interface Environment extends ClientEnvironment, Tuning {
         return newWorkers(name, threads);
     }
 
+    /** Like {@link #newWorkers}, for one thread that all writes wait for, and that sleeps far more than it runs. */
+    default Executor newUrgentWorker(String name) {
+        return newWorkers(name, 1);
+    }
+
     /** Nanoseconds since 1970 by this machine's clock, which may be wrong by any amount. */
     long wallNanos();
 

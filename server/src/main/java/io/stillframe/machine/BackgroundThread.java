@@ -25,7 +25,7 @@ final class BackgroundThread extends Thread implements Courtesy {
 
     @Override
     public void run() {
-        Niceness.lowerThisThread();
+        Niceness.set(Niceness.THIS_THREAD, Niceness.BACKGROUND);
         TimeSlice.resetForThisThread();
         super.run();
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
  * Tells whether a node's load comes from a crowd: many connections, which send many frames in all, one or two at a time.
  *
  * <p>A loop would be woken for nearly each of those frames, and sleeping and waking cost more than serving them. So in a
- * crowd the loops that serve requests look for work only every {@link #POLL_GAP}, and nothing wakes them in between. That
+ * crowd, unless {@link SpareCores} are ample, the loops that serve requests look for work only every {@link #POLL_GAP}, and nothing wakes them in between. That
  * adds about half of the gap to each hop. A few clients that each wait for their answers would be slowed by as much, and
  * save little, so they are served at once. See journal/waking-less.md.
  */
@@ -63,9 +63,5 @@ final class Crowd {
 
     boolean isPresent() {
         return present;
-    }
-
-    long pollGapNanos() {
-        return present ? POLL_GAP.toNanos() : 0;
     }
 }

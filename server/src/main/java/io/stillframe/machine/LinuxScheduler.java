@@ -80,6 +80,16 @@ final class LinuxScheduler implements SpareCores.Scheduler {
     }
 
     @Override
+    public int cores() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public Duration processTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    }
+
+    @Override
     public List<Integer> threadIds() throws IOException {
         try (Stream<Path> threads = Files.list(THREADS)) {
             return threads.map(path -> Integer.valueOf(path.getFileName().toString()))
@@ -99,6 +109,21 @@ final class LinuxScheduler implements SpareCores.Scheduler {
                 stat.substring(stat.indexOf('(') + 1, nameEnd),
                 TICK.multipliedBy(Long.parseLong(columns[USER_TIME]) + Long.parseLong(columns[SYSTEM_TIME])),
                 Integer.parseInt(columns[POLICY]) == SCHED_IDLE);
+    }
+
+    @Override
+    public Duration waitOf(int threadId) throws IOException {
+        String[] columns =
+                Files.readString(THREADS.resolve(threadId + "/schedstat")).split(" ", -1);
+        if (columns.length < 2) {
+            throw new IOException("thread " + threadId + " has ended");
+        }
+        return Duration.ofNanos(Long.parseLong(columns[1]));
+    }
+
+    @Override
+    public void setLowered(int threadId, boolean lowered) {
+        Niceness.set(threadId, lowered ? Niceness.BACKGROUND : Niceness.ORDINARY);
     }
 
     /** A thread keeps its niceness and its slice. The call fails only if the thread has ended. */

@@ -59,7 +59,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         this.onFailure = onFailure;
         this.tls = tls;
         threads = new Threads(onFailure);
-        EventLoopGroup group = threads.newLoops("network", networkThreads, crowd::pollGapNanos);
+        EventLoopGroup group = threads.newLoops("network", networkThreads, this::pollGapNanos);
         networkLoops = new ServerLoops(group, onFailure).all();
         network = new NettyNetwork(group, threads, tls, memory, crowd, onFailure);
         Executor reviewer = threads.newWorkers("spare-cores", 1);
@@ -78,7 +78,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Loop newServingLoop(String name) {
-        return new NettyLoop(threads.newLoops(name, 1, crowd::pollGapNanos).next(), onFailure);
+        return new NettyLoop(threads.newLoops(name, 1, this::pollGapNanos).next(), onFailure);
     }
 
     @Override
@@ -98,6 +98,20 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         AtomicInteger started = new AtomicInteger();
         return threads.newWorkers(
                 count, work -> new BackgroundThread(name + "-" + started.incrementAndGet(), work, probe));
+    }
+
+    @Override
+    public Executor newUrgentWorker(String name) {
+        return threads.newWorkers(
+                1,
+                work -> Thread.ofPlatform().name(name + "-1").daemon().unstarted(() -> {
+                    Niceness.set(Niceness.THIS_THREAD, Niceness.URGENT);
+                    work.run();
+                }));
+    }
+
+    private long pollGapNanos() {
+        return crowd.isPresent() && !spareCores.areAmple() ? Crowd.POLL_GAP.toNanos() : 0;
     }
 
     /** Not the group's own choice, which is the one that shares out connections. */

@@ -28,6 +28,14 @@ final class SpareCores {
     private static final Logger LOG = LoggerFactory.getLogger(SpareCores.class);
     private static final double CORES_MIN = 0.75;
 
+    /** Of the node's cores. Rests themselves free about a tenth of them, so the two are further apart than that. */
+    private static final double SHORT_BELOW_SHARE = 0.4;
+
+    private static final double AMPLE_ABOVE_SHARE = 0.55;
+
+    /** The weight of the last review in that share. One burst of upkeep must not begin or end the rests. */
+    private static final double REVIEW_WEIGHT = 0.25;
+
     /** Linux keeps only so much of a thread's name. */
     private static final int NAME_LENGTH_MAX = 15;
 
@@ -39,12 +47,23 @@ final class SpareCores {
         /** The sum over the cores that this process may use, since the machine started. */
         Duration idleTime() throws IOException;
 
+        /** How many cores this process may use at once. A quota can make that fewer than it may run on. */
+        int cores();
+
+        Duration processTime();
+
         List<Integer> threadIds() throws IOException;
 
         /** Fails if the thread has ended. */
         ThreadState stateOf(int threadId) throws IOException;
 
+        /** How long it has waited for a core. Fails if the thread has ended. */
+        Duration waitOf(int threadId) throws IOException;
+
         void setIdleClass(int threadId, boolean idleClass);
+
+        /** See {@link Niceness}. */
+        void setLowered(int threadId, boolean lowered);
     }
 
     record ThreadState(String name, Duration cpuTime, boolean idleClass) {}
@@ -54,16 +73,22 @@ final class SpareCores {
     private final List<String> backgroundNames = new CopyOnWriteArrayList<>(List.of("C1 Compiler", "C2 Compiler"));
 
     // The rest belongs to the thread that reviews.
-    private final Set<Integer> servingThreads = new HashSet<>();
+    private final Set<Integer> otherThreads = new HashSet<>();
+    private final Set<Integer> upkeepThreads = new HashSet<>();
+    private final Upkeep upkeep;
     private Map<Integer, Duration> backgroundTimes = Map.of();
     private Duration idleTime = Duration.ZERO;
     private long reviewedNanos;
-    private boolean measuring;
-    private volatile boolean yielding;
+    private Duration processTime = Duration.ZERO;
+    private double idleShare;
+    private volatile boolean measuring;
+    private volatile boolean ample;
+    private boolean yielding;
 
     SpareCores(Scheduler scheduler, BooleanSupplier crowded) {
         this.scheduler = scheduler;
         this.crowded = crowded;
+        this.upkeep = new Upkeep(scheduler);
     }
 
     void addBackgroundThreads(String namePrefix) {
@@ -84,26 +109,45 @@ final class SpareCores {
     }
 
     boolean needsReview() {
-        return yielding || crowded.getAsBoolean();
+        return measuring || crowded.getAsBoolean();
+    }
+
+    /** Whether so much is known to be idle that saving CPU would buy requests nothing. */
+    boolean areAmple() {
+        return ample;
     }
 
     void review(long nowNanos) throws IOException {
-        if (!scheduler.allowsReturn()) {
-            return;
-        }
-        Map<Integer, ThreadState> background = findBackgroundThreads();
-        double elapsedNanos = nowNanos - reviewedNanos;
+        Duration elapsed = Duration.ofNanos(nowNanos - reviewedNanos);
         Duration newIdleTime = scheduler.idleTime();
-        long spareNanos = newIdleTime.minus(idleTime).toNanos();
-        // What they used while they competed with requests says nothing about what they would get.
-        if (yielding) {
-            spareNanos = Math.max(spareNanos, timeUsedBy(background).toNanos());
-        }
+        Duration newProcessTime = scheduler.processTime();
+        double idleCores = coresOf(newIdleTime.minus(idleTime), elapsed);
+        double unusedCores = scheduler.cores() - coresOf(newProcessTime.minus(processTime), elapsed);
         boolean inCrowd = crowded.getAsBoolean();
-        yielding = inCrowd && measuring && spareNanos / elapsedNanos >= CORES_MIN;
+        boolean measured = inCrowd && measuring;
         measuring = inCrowd;
         reviewedNanos = nowNanos;
         idleTime = newIdleTime;
+        processTime = newProcessTime;
+
+        double share = Math.min(idleCores, unusedCores) / scheduler.cores();
+        idleShare = measured ? idleShare + REVIEW_WEIGHT * (share - idleShare) : 0;
+        ample = idleShare >= (ample ? SHORT_BELOW_SHARE : AMPLE_ABOVE_SHARE);
+        if (scheduler.allowsReturn()) {
+            placeBackgroundThreads(measured, idleCores, elapsed);
+            upkeep.review(waitsOfUpkeep(), elapsed, inCrowd);
+        }
+    }
+
+    private static double coresOf(Duration used, Duration elapsed) {
+        return (double) used.toNanos() / elapsed.toNanos();
+    }
+
+    private void placeBackgroundThreads(boolean measured, double idleCores, Duration elapsed) throws IOException {
+        Map<Integer, ThreadState> background = findBackgroundThreads();
+        // What they used while they competed with requests says nothing about what they would get.
+        double spareCores = yielding ? Math.max(idleCores, coresOf(timeUsedBy(background), elapsed)) : idleCores;
+        yielding = measured && spareCores >= CORES_MIN;
         backgroundTimes = new HashMap<>();
         background.forEach((id, thread) -> {
             backgroundTimes.put(id, thread.cpuTime());
@@ -111,6 +155,19 @@ final class SpareCores {
                 scheduler.setIdleClass(id, yielding);
             }
         });
+    }
+
+    private Map<Integer, Duration> waitsOfUpkeep() {
+        upkeepThreads.retainAll(otherThreads);
+        Map<Integer, Duration> waits = new HashMap<>();
+        for (int id : upkeepThreads) {
+            try {
+                waits.put(id, scheduler.waitOf(id));
+            } catch (IOException ended) {
+                LOG.debug("Thread {} has ended", id);
+            }
+        }
+        return waits;
     }
 
     private Duration timeUsedBy(Map<Integer, ThreadState> background) {
@@ -124,10 +181,10 @@ final class SpareCores {
 
     private Map<Integer, ThreadState> findBackgroundThreads() throws IOException {
         List<Integer> ids = scheduler.threadIds();
-        servingThreads.retainAll(new HashSet<>(ids));
+        otherThreads.retainAll(new HashSet<>(ids));
         Map<Integer, ThreadState> background = new HashMap<>();
         for (int id : ids) {
-            if (!servingThreads.contains(id)) {
+            if (!otherThreads.contains(id)) {
                 sort(id, background);
             }
         }
@@ -145,7 +202,10 @@ final class SpareCores {
             background.put(id, thread);
             return;
         }
-        servingThreads.add(id);
+        otherThreads.add(id);
+        if (Upkeep.includes(thread.name())) {
+            upkeepThreads.add(id);
+        }
         // It has the class of the thread that started it.
         if (thread.idleClass()) {
             scheduler.setIdleClass(id, false);

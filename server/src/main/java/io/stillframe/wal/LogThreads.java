@@ -26,7 +26,7 @@ final class LogThreads {
         this.loop = loop;
         this.strand = strand;
         this.directory = directory;
-        writer = environment.newWorkers("wal-write", 1);
+        writer = environment.newUrgentWorker("wal-write");
         reader = environment.newWorkers("wal-read", 1);
         filer = environment.newWorkers("wal-files", 1);
     }

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +78,49 @@ class SpareCoresTest {
     }
 
     @Test
+    void upkeepIsLoweredInACrowdUnlessItStarves() throws IOException {
+        system.threads.put(4, new ThreadState("ZWorkerYoung#0", Duration.ZERO, false));
+        passSecond(0, 0);
+        assertThat(system.lowered).containsExactly(4);
+
+        system.waited = Duration.ofMillis(600);
+        passSecond(0, 0);
+        assertThat(system.lowered).isEmpty();
+
+        system.waited = Duration.ofSeconds(1);
+        passSecond(0, 0);
+        assertThat(system.lowered).containsExactly(4);
+
+        crowded = false;
+        passSecond(0, 0);
+        assertThat(system.lowered).isEmpty();
+    }
+
+    @Test
+    void coresAreAmpleFromOverHalfIdleUntilFarLess() throws IOException {
+        system.allowsReturn = false;
+        passSeconds(2, 0);
+        assertThat(cores.areAmple()).isFalse();
+
+        passSeconds(2.6, 0);
+        assertThat(cores.areAmple()).isTrue();
+
+        passSeconds(2, 0);
+        passSecond(1, 0);
+        assertThat(cores.areAmple()).as("after one burst").isTrue();
+
+        passSeconds(1.4, 0);
+        assertThat(cores.areAmple()).isFalse();
+    }
+
+    @Test
+    void idleCoresBeyondAQuotaAreNotAmple() throws IOException {
+        passSeconds(60, 3);
+
+        assertThat(cores.areAmple()).isFalse();
+    }
+
+    @Test
     void nothingChangesWithoutAWayBack() throws IOException {
         system.allowsReturn = false;
         startYielding();
@@ -91,6 +136,8 @@ class SpareCoresTest {
                 .toString());
         assertThat(linux.threadIds()).contains(self);
         assertThat(linux.idleTime()).isPositive();
+        assertThat(linux.processTime()).isPositive();
+        assertThat(linux.waitOf(self).isNegative()).isFalse();
         assertThat(linux.stateOf(self).idleClass()).isFalse();
 
         linux.setIdleClass(self, true);
@@ -107,6 +154,12 @@ class SpareCoresTest {
         passSecond(1, 0);
     }
 
+    private void passSeconds(double idleCores, double uploaderCores) throws IOException {
+        for (int second = 0; second < 20; second++) {
+            passSecond(idleCores, uploaderCores);
+        }
+    }
+
     private void passSecond(double idleCores, double uploaderCores) throws IOException {
         nowNanos += Duration.ofSeconds(1).toNanos();
         system.idleTime = system.idleTime.plusMillis(Math.round(idleCores * 1000));
@@ -121,6 +174,8 @@ class SpareCoresTest {
     private static final class FakeScheduler implements SpareCores.Scheduler {
         final Map<Integer, ThreadState> threads = new TreeMap<>();
         Duration idleTime = Duration.ofDays(1);
+        final Set<Integer> lowered = new TreeSet<>();
+        Duration waited = Duration.ZERO;
         boolean allowsReturn = true;
 
         List<Integer> inIdleClass() {
@@ -135,6 +190,30 @@ class SpareCoresTest {
         @Override
         public Duration idleTime() {
             return idleTime;
+        }
+
+        @Override
+        public int cores() {
+            return 4;
+        }
+
+        @Override
+        public Duration processTime() {
+            return stateOf(UPLOADER).cpuTime();
+        }
+
+        @Override
+        public Duration waitOf(int threadId) {
+            return waited;
+        }
+
+        @Override
+        public void setLowered(int threadId, boolean isLowered) {
+            if (isLowered) {
+                lowered.add(threadId);
+            } else {
+                lowered.remove(threadId);
+            }
         }
 
         @Override
