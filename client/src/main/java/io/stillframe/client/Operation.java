@@ -421,7 +421,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     private void onPausedOrClosed(Response.Failure failure) {
         if (onPause() == OnPause.FAIL) {
-            fail(failure.code(), failure.message());
+            fail(ErrorCode.UNAVAILABLE, failure.message());
             return;
         }
         turnedAway = FailureKind.CLUSTER_CLOSED.matches(failure);

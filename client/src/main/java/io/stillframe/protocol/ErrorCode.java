@@ -28,7 +28,7 @@ public enum ErrorCode {
     ISSUED_TOO_LONG_AGO,
     /** Internal: a write that this one follows has not been applied. This attempt wrote nothing. */
     OUT_OF_ORDER,
-    /** Internal: too many of the range's nodes have full disks for a retry to be worth it. Callers see UNAVAILABLE. */
+    /** Internal: a retry is not worth it, as when too many of the range's nodes have full disks. Callers see UNAVAILABLE. */
     DISK_FULL,
     /** The write's own deadline has passed. It was not applied, and never will be. */
     EXPIRED,

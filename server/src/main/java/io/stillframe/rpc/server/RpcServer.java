@@ -139,11 +139,12 @@ public final class RpcServer implements AutoCloseable {
         return this;
     }
 
-    Response explained(Response response) {
+    /** A client of 0.7.1 retries UNAVAILABLE until a write has expired, and then reports the expiry. With DISK_FULL it reports UNAVAILABLE at once. */
+    Response explained(Request request, Response response) {
         FindSuccessor.Reply notice = FailureKind.CLUSTER_CLOSED.matches(response) ? fence.get() : null;
         return notice == null
                 ? response
-                : new Response.Failure(ErrorCode.UNAVAILABLE, notice.explanation(FindSuccessor.Successor::addresses));
+                : new Response.Failure(request instanceof Request.Attempt ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE, notice.explanation(FindSuccessor.Successor::addresses));
     }
 
     /** Says how to find a key's range, so that one range's backlog does not keep out the writes of others. */

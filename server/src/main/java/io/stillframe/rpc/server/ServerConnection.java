@@ -328,7 +328,7 @@ final class ServerConnection implements Network.Receiver {
         public void run() {
             Response answer = requireNonNull(response);
             finish.run();
-            respond(id, answer);
+            respond(id, request, answer);
             end();
             server.answers.onAnswered(request, callerNode != RangeDescriptor.NO_NODE, answer, this);
         }
@@ -374,8 +374,8 @@ final class ServerConnection implements Network.Receiver {
         respondOrClose(id, Bans.passedOn(failure));
     }
 
-    private void respond(long id, Response response) {
-        byte[] frame = Frames.response(id, server.self.now(), server.explained(response));
+    private void respond(long id, Request request, Response response) {
+        byte[] frame = Frames.response(id, server.self.now(), server.explained(request, response));
         if (connection.send(frame)) {
             countFailure(response);
         } else {
