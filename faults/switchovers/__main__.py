@@ -31,16 +31,17 @@ def main() -> None:
     print(f"The nodes' logs are in {folder}, which is kept if the run fails.", flush=True)
     with Sites(options.stillframe, folder, options.base_port) as sites:
         with sites.traffic():
-            sites.switch_over()
-            sites.switch_over()
-            sites.end_calm()
+            with sites.calm():
+                sites.switch_over()
+                sites.switch_over()
             for _ in range(options.rounds):
                 sites.switch_over(random.choice(STEPS), random.choice(BLOWS))
         record = sites.finish()
     print(dict(collections.Counter(write.outcome for write in record.writes)))
     found = judge.violations(record) or [f"planted error not caught: {name}" for name in judge.uncaught(record)]
     if found:
-        print(*found[:10], sep="\n")
+        (folder / "violations.txt").write_text("\n".join(found))
+        print(f"{len(found)} violations:", *found[:10], sep="\n")
         sys.exit("FAILED")
     print(f"No violation, and all {len(judge.PLANTS)} planted errors were caught.")
     shutil.rmtree(folder)

@@ -23,8 +23,8 @@ class Record:
     writes: list[Write] = dataclasses.field(default_factory=list)
     # The Java client's, in the order of asking. Each is what an increment of one key returned.
     counts: list[int] = dataclasses.field(default_factory=list)
-    # How many writes had ended before the first fault.
-    calm: int = 0
+    # The writes that ended during the switchovers without a fault.
+    calm: slice = dataclasses.field(default_factory=lambda: slice(0))
     stored: dict[str, int] = dataclasses.field(default_factory=dict)
     balance: int = 0
     fingerprints: dict[str, str] = dataclasses.field(default_factory=dict)
@@ -34,8 +34,8 @@ def violations(record: Record) -> list[str]:
     found = [f"{write.mark} was applied {times} times, and its client was told {write.outcome}"
              for write in record.writes
              if (times := record.stored.get(write.mark, 0)) not in TIMES.get(write.outcome, [0])]
-    found += [f"{write.mark} failed with {write.outcome} before any fault"
-              for write in record.writes[:record.calm] if write.follows and write.outcome != APPLIED]
+    found += [f"{write.mark} failed with {write.outcome} without a fault"
+              for write in record.writes[record.calm] if write.follows and write.outcome != APPLIED]
     if record.counts != sorted(set(record.counts)):
         found.append("one client's increments took effect out of order")
     if record.balance != 0:
@@ -51,7 +51,7 @@ def _first(record: Record, applied: bool, follows: bool) -> Write:
 
 
 def _fail_in_calm(record: Record) -> None:
-    _first(record, applied=True, follows=True).outcome = UNKNOWN
+    next(write for write in record.writes[record.calm] if write.follows).outcome = UNKNOWN
 
 
 PLANTS: dict[str, Callable[[Record], object]] = {

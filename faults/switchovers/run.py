@@ -93,8 +93,20 @@ class Sites(contextlib.ExitStack):
                 for thread in threads:
                     thread.join()
 
-    def end_calm(self) -> None:
-        self._record.calm = len(self._record.writes)
+    @contextlib.contextmanager
+    def calm(self) -> Iterator[None]:
+        """It begins once the new cluster keeps up with the Java client."""
+        writes = self._record.writes
+
+        def keeps_up() -> bool:
+            before = len(writes)
+            time.sleep(TRAFFIC_SECONDS)
+            return {write.outcome for write in writes[before:] if write.follows} == {APPLIED}
+
+        wait_until("the source to keep up", lambda: keeps_up() and keeps_up(), COMMAND_SECONDS)
+        first = len(writes)
+        yield
+        self._record.calm = slice(first, len(writes))
 
     def switch_over(self, step: str | None = None, blow: str | None = None) -> None:
         site = random.choice([self._source, self._standby])

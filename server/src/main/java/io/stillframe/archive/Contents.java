@@ -55,6 +55,10 @@ public record Contents(
     /** Why one who has the cluster's state at this time, and finds no later backup of it, may still lack saved writes. A former owner's last backups may be later than the owner's first. */
     Optional<String> doubtAboutNewest(
             String clusterId, long reached, boolean owns, BiPredicate<String, BackupSummary> mayBeLater) {
+        if (newestAsOf(clusterId) == 0 && !backups.isEmpty()) {
+            return Optional.of("the collection has no backups of cluster " + clusterId
+                    + ". If that is the new source, run `backup create --take-over` there");
+        }
         if (newestAsOf(clusterId) < reached) {
             return Optional.of("the collection no longer has the backups up to " + RestorableTimes.describe(reached)
                     + ". Check that its share is mounted");
