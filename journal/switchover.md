@@ -68,4 +68,22 @@ They do not survive, and may even fall: a key that the successor never wrote has
 
 ## Measurements
 
-MEASURE
+`bench/drill switchover`, with 700 ranges, the ledger mix, eight clients and continuous backup, in memory. **Both clusters shared nine cores,** and the clients and the
+command three more, on a virtual machine whose other cores were overloaded. At 30,000 operations a second the source's hot accounts fell behind before any switchover, so the target's 57,600 was not tried.
+
+| Run | Pauses, in seconds | Requests that failed |
+|---|---|---|
+| 24,000 a second, skew 0.99, opening in four walks | 3.24, 1.38, 1.17, 0.57, 0.74, 0.73 | 4,830, all around the first two |
+| 24,000 a second, skew 0.9, opening with one entry | 1.76, 0.78, 1.59, 0.28, 0.34, 0.29, 0.29, 0.24, 0.42, 0.33 | 1,741 `OVERLOADED`, none after the first two |
+| 18,000 a second, the standby 70 ms from the clients and the command | 0.75, 0.91, 0.53, 0.90, 0.73, 1.82, 1.86 | 139 around the first two, and about 20,000 from the fifth on |
+
+The second run had no wrong answer, and equalled the clients' record. The third ran out of time before its checks. From its fifth switchover on everything was several times
+slower, at both sites and between switchovers too. The machine's load had risen, but the cause was not established.
+
+**Opening.** The first version lifted the birth, the job's fence, the gate and the pause in four walks of 64 ranges at a time. That took 0.35 to 0.85 s warm, and 2.5 s cold. One
+entry for all four, in up to 1,024 ranges at once, takes 0.10 to 0.13 s warm. A warm pause is now about 0.10 s of pausing, 0.07 of relaying, 0.01 of committing and 0.12 of opening.
+The two pauses over 1.5 s each include about 0.7 s between the last range's opening and the command's hearing of it, behind the clients' backlog.
+
+**What is missed: a cold standby.** It has never run the code that serves requests. For about ten seconds it is several times slower, as the source was when its traffic began, and transfers on the hottest
+accounts wait until their clients refuse them. Clients now shed nothing for a slow node within half a timeout of a pause, but the errors remained. Traffic that the fence refuses would compile only the refusal's path, so it was
+not tried. The remedy is a node that rehearses serving as it starts.

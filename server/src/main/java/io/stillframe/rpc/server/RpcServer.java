@@ -144,7 +144,9 @@ public final class RpcServer implements AutoCloseable {
         FindSuccessor.Reply notice = FailureKind.CLUSTER_CLOSED.matches(response) ? fence.get() : null;
         return notice == null
                 ? response
-                : new Response.Failure(request instanceof Request.Attempt ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE, notice.explanation(FindSuccessor.Successor::addresses));
+                : new Response.Failure(
+                        request instanceof Request.Attempt ? ErrorCode.DISK_FULL : ErrorCode.UNAVAILABLE,
+                        notice.explanation(FindSuccessor.Successor::addresses));
     }
 
     /** Says how to find a key's range, so that one range's backlog does not keep out the writes of others. */
