@@ -2,6 +2,7 @@ package io.stillframe.raft;
 
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The promises that keep any other leader from being elected. Immutable, so any thread may check it. */
 public final class Lease {
@@ -55,5 +56,32 @@ public final class Lease {
             }
         }
         return missing == 0;
+    }
+
+    /** Leases are equal if they rest on the same promises, in any order. They then hold and lapse together. */
+    @Override
+    public boolean equals(@Nullable Object object) {
+        if (!(object instanceof Lease other)
+                || other.promises != promises
+                || other.followersNeeded != followersNeeded
+                || other.followers.length != followers.length) {
+            return false;
+        }
+        int shared = 0;
+        for (int i = 0; i < followers.length; i++) {
+            for (int j = 0; j < followers.length; j++) {
+                shared += followers[i] == other.followers[j] && epochs[i] == other.epochs[j] ? 1 : 0;
+            }
+        }
+        return shared == followers.length;
+    }
+
+    @Override
+    public int hashCode() {
+        int hash = 0;
+        for (long epoch : epochs) {
+            hash += Long.hashCode(epoch);
+        }
+        return hash;
     }
 }

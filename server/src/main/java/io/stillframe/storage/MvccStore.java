@@ -12,6 +12,7 @@ import io.stillframe.storage.cache.LatestCache;
 import io.stillframe.storage.compact.Maintenance;
 import io.stillframe.storage.compact.SpaceReclaimer;
 import io.stillframe.storage.compact.StoreThreads;
+import io.stillframe.storage.lookup.Glimpse;
 import io.stillframe.storage.lookup.LatestVersions;
 import io.stillframe.storage.lookup.Lookups;
 import io.stillframe.storage.memtable.Change;
@@ -102,8 +103,8 @@ final class MvccStore implements Store {
     }
 
     @Override
-    public void prefetch(Key key, Runnable then) {
-        lookups.prefetch(key, then);
+    public Glimpse glimpse(Key key) {
+        return lookups.glimpse(key);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.copy.SpanCopy;
+import io.stillframe.storage.lookup.Glimpse;
 import io.stillframe.storage.memtable.Memtable;
 import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.run.CopiedSlice;
@@ -46,11 +47,8 @@ public interface Store extends AutoCloseable {
      */
     void fetchLatest(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage);
 
-    /**
-     * Like {@link #fetchLatest}, but only to bring the key into the cache. It gives up at damage, and at whatever would need a
-     * thread of its own, such as a value too large to be cached. Either way it then goes on.
-     */
-    void prefetch(Key key, Runnable then);
+    /** Looks for the key in memory, for a get that must wait before it may be answered. Never waits. */
+    Glimpse glimpse(Key key);
 
     /** Like {@link #latest}, but never waits: null if the answer is not in memory. */
     @Nullable

@@ -8,6 +8,7 @@ import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
+import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.storage.Store;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -115,6 +116,21 @@ class ColdKeysTest {
         leader.releaseWriter();
         cluster.run(100);
         assertThat(cold).isDone();
+    }
+
+    @Test
+    void aGetReadsItsKeyWhileItsLeaseIsConfirmed() {
+        cluster.lose((_, message) -> message instanceof PeerMessage.PromiseQuery);
+        CompletableFuture<Response> get = cluster.send(leader, TestCluster.latest("a"));
+        cluster.run(100);
+        assertThat(get).isNotDone();
+
+        stallReads(Duration.ofSeconds(3));
+        cluster.lose((_, _) -> false);
+        cluster.run(100);
+
+        assertThat(get).isDone();
+        assertThat(((Response.Values) get.join()).versions().getFirst().value()).asString(UTF_8).isEqualTo("10");
     }
 
     private void stallReads(Duration duration) {

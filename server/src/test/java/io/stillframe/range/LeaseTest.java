@@ -14,6 +14,7 @@ import io.stillframe.storage.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +104,23 @@ class LeaseTest {
         cluster.lose((_, _) -> false);
 
         assertThat(cluster.await(get)).isInstanceOf(Response.Values.class);
+    }
+
+    @Test
+    void readsThatShareAWaitAreAnsweredButNotOneThatCameAfterTheirQuestion() {
+        cluster.change("a", cluster.splitAt("m"));
+        cluster.put("z", "kept");
+        cluster.delay(Duration.ofMillis(10));
+        List<CompletableFuture<Response>> early = IntStream.range(0, 1000)
+                .mapToObj(number -> cluster.send(cluster.node(1), TestCluster.latest(number % 2 == 0 ? "a" : "z")))
+                .toList();
+        cluster.run(15);
+        cluster.lose((_, message) -> message instanceof PeerMessage.PromiseQuery);
+        CompletableFuture<Response> late = cluster.send(cluster.node(1), TestCluster.latest("z"));
+        cluster.run(200);
+
+        assertThat(early).map(get -> get.getNow(null)).hasOnlyElementsOfType(Response.Values.class);
+        assertThat(late).isNotDone();
     }
 
     private TestNode replaceInAHiddenPause() {

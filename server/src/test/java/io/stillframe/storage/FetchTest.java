@@ -9,6 +9,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.base.RocksEngine;
 import io.stillframe.storage.compact.StoreThreads;
+import io.stillframe.storage.lookup.Glimpse;
 import io.stillframe.storage.run.DiskFolder;
 import io.stillframe.storage.run.SegmentFolder;
 import io.stillframe.storage.run.StoreSizes;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,6 +79,60 @@ class FetchTest {
             IntStream.range(0, newest.length)
                     .forEach(number -> assertThat(test.store.latest(key(number)).timestamp())
                             .isEqualTo(newest[number]));
+        }
+    }
+
+    @Test
+    void aGlimpseIsNeverOutOfDateWhateverIsWrittenFlushedOrClearedMeanwhile() {
+        try (TestStore test = new TestStore(TestStore.Kind.MEMORY)) {
+            long[] newest = new long[40];
+            Glimpse[] glimpses = new Glimpse[newest.length];
+            int known = 0;
+            for (long now = 1; now <= 3000; now++) {
+                int written = random.nextInt(newest.length);
+                if (random.nextInt(30) == 0) {
+                    newest[written] = 0;
+                    Store.Batch batch = test.store.batch();
+                    batch.clear(new Span(key(written), key(written).next()));
+                    batch.commit();
+                } else {
+                    newest[written] = now;
+                    test.put(new Version(key(written), now, new byte[100]));
+                }
+                if (random.nextInt(20) == 0) {
+                    test.store.flush();
+                }
+                int looked = random.nextInt(newest.length);
+                glimpses[looked] = test.store.glimpse(key(looked));
+                glimpses[looked].fetch(() -> {});
+                test.runtime.runTasks(random.nextInt(6));
+
+                for (int number = 0; number < newest.length; number++) {
+                    Version latest = glimpses[number] == null ? null : glimpses[number].latest();
+                    if (latest != null) {
+                        assertThat(latest.timestamp()).isEqualTo(newest[number]);
+                        known++;
+                    }
+                }
+            }
+            assertThat(known).isGreaterThan(3000 * newest.length / 2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "5000, false"})
+    void aGlimpseKeepsOnlyASmallValue(int valueBytes, boolean isKept) {
+        try (TestStore test = new TestStore(TestStore.Kind.MEMORY)) {
+            test.put(new Version(key(1), 1, new byte[valueBytes]));
+            test.store.flush();
+            Glimpse glimpse = test.store.glimpse(key(1));
+            assertThat(glimpse.isCold()).isTrue();
+
+            glimpse.fetch(() -> {});
+            test.runtime.runFor(Duration.ZERO);
+
+            // The cache makes a new copy each time.
+            assertThat(glimpse.latest() != null && glimpse.latest() == glimpse.latest()).isEqualTo(isKept);
         }
     }
 

@@ -32,6 +32,8 @@ import io.stillframe.range.peer.PeerMessage.TimeAnswer;
 import io.stillframe.range.peer.PeerMessage.TimeQuery;
 import io.stillframe.range.peer.PeerMessage.Verdict;
 import io.stillframe.storage.run.CopiedSlice;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The binary form of {@link PeerFrame}. */
 public final class PeerCodec {
@@ -67,9 +69,9 @@ public final class PeerCodec {
                 in.readList(ByteReader::readVarint));
         for (PeerMessage message : frame.messages()) {
             if (message instanceof PromiseAnswer || message instanceof Promise) {
-                return frame.with(frame.messages().stream()
-                        .map(each -> withRest(each, frame, in))
-                        .toList());
+                List<PeerMessage> whole = new ArrayList<>(frame.messages());
+                whole.replaceAll(each -> withRest(each, frame, in));
+                return frame.with(whole);
             }
         }
         return frame;

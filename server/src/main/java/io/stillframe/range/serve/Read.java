@@ -5,6 +5,7 @@ import io.stillframe.protocol.Validity;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.storage.lookup.Glimpse;
 import io.stillframe.trace.Trace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param outlines whether the values may be left out, so that their size does not matter
  * @param arrivedBy cluster time had not passed this when the read arrived
  * @param round in which its leases must be upheld; see {@link Confirmations}
+ * @param glimpse of its only key, from while it waited for that
  */
 record Read(
         Request request,
@@ -25,7 +27,8 @@ record Read(
         boolean outlines,
         long arrivedBy,
         long round,
-        Trace trace) {
+        Trace trace,
+        @Nullable Glimpse glimpse) {
     Read(
             Request request,
             ClusterClock.Passed passed,
@@ -33,11 +36,16 @@ record Read(
             boolean outlines,
             long round,
             Trace trace) {
-        this(request, passed, earlier, outlines, Long.MAX_VALUE, round, trace);
+        this(request, passed, earlier, outlines, Long.MAX_VALUE, round, trace, null);
     }
 
-    Read after(@Nullable EarlierWrites writes) {
-        return new Read(request, passed, writes, outlines, arrivedBy, round, trace);
+    Read after(EarlierWrites writes) {
+        return new Read(request, passed, writes, outlines, arrivedBy, round, trace, glimpse);
+    }
+
+    /** The same read, to go on once it is confirmed. Its earlier writes are looked up then. */
+    Read afterConfirmation(@Nullable Glimpse seen) {
+        return new Read(request, passed, null, outlines, arrivedBy, round, trace, seen);
     }
 
     /** It must wait for the transactions that may commit at or below this. */
@@ -49,7 +57,7 @@ record Read(
     Read afterHolds(ClusterClock clock, ReplicaTable replicas) {
         long bound = clock.mayStampWrites() ? Math.min(arrivedBy, clock.stamp()) : arrivedBy;
         long upTo = asOf(request) == Request.LATEST ? bound : asOf(request);
-        return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound, round, trace);
+        return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound, round, trace, null);
     }
 
     /** The same read, to go on once a range is sealed at a deadline. Later deadlines cannot hold it up again and again. */
@@ -61,7 +69,8 @@ record Read(
                 outlines,
                 Math.max(deadline, Math.min(arrivedBy, clock.latest())),
                 round,
-                trace);
+                trace,
+                null);
     }
 
     /** The timestamp that must be of this history, or 0. Jobs and coordinators choose their own. */

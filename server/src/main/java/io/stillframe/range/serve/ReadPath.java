@@ -1,7 +1,6 @@
 package io.stillframe.range.serve;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import io.stillframe.environment.Knob;
 import io.stillframe.protocol.Key;
@@ -18,6 +17,7 @@ import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.serve.ReadOutcome.Answer;
 import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.LoopThread;
+import io.stillframe.storage.lookup.Glimpse;
 import io.stillframe.trace.Stage;
 import io.stillframe.trace.Trace;
 import java.time.Duration;
@@ -44,6 +44,7 @@ final class ReadPath {
     private final PerLoop<CommitWait> commitWaits;
     private final Present present;
     private final Confirmations confirmations;
+    private final ReadLines lines;
 
     ReadPath(
             ReplicaServices services,
@@ -54,6 +55,7 @@ final class ReadPath {
             Present present,
             Confirmations confirmations) {
         this.confirmations = confirmations;
+        this.lines = new ReadLines(confirmations);
         this.writesPatience = services.node().durationOf(WRITES_PATIENCE);
         this.clock = services.shared().clock();
         this.replicas = replicas;
@@ -124,15 +126,17 @@ final class ReadPath {
     private void start(Replica replica, Read arrived, Consumer<ReadOutcome> reply) {
         // This comes first. Until the clock has heard the round, a write without a mark may yet be stamped before the
         // read arrived.
-        if (awaitsConfirmations(replica, arrived, reply)) {
-            return;
-        }
-        if (arrived.earlier() == null && !isConfirmed(replica.view(), arrived)) {
-            room.submit(new PendingRead(arrived, reply));
-            return;
+        if (hasSeveralKeys(arrived) || !isConfirmed(replica.view(), arrived)) {
+            if (awaitsConfirmations(replica, arrived, reply)) {
+                return;
+            }
+            if (arrived.earlier() == null && !isConfirmed(replica.view(), arrived)) {
+                room.submit(new PendingRead(arrived, reply));
+                return;
+            }
         }
         EarlierWrites earlier =
-                requireNonNullElseGet(arrived.earlier(), () -> EarlierWrites.of(arrived.request(), replica, replicas));
+                arrived.earlier() == null ? EarlierWrites.of(arrived.request(), replica, replicas) : arrived.earlier();
         Read read = arrived.after(earlier);
         Replica awaited = earlier.awaited();
         if (awaited != null) {
@@ -155,52 +159,51 @@ final class ReadPath {
         }
     }
 
-    /**
-     * If so, the read starts again once it has them. A cold key is read into the cache meanwhile. That is only a hint: the
-     * answer comes from the look that follows.
-     */
+    /** If so, the read starts again once it has them. A cold key is read meanwhile. */
     private boolean awaitsConfirmations(Replica replica, Read read, Consumer<ReadOutcome> reply) {
         List<ReplicaView> views = unconfirmedViews(replica, read);
         if (views.isEmpty()) {
             return false;
         }
         read.trace().begin(Stage.CONFIRM);
-        Key key = read.request().routingKey();
-        boolean prefetches = views.getFirst().serves(key) && reads.isCold(read.request());
-        Executor home = LoopThread.currentLoop();
-        AtomicInteger left = new AtomicInteger(views.size() + (prefetches ? 1 : 0));
-        Runnable again = () -> startAgain(read.after(null), reply);
-        views.forEach(view -> confirmations.await(view, read.round(), () -> {
-            if (prefetches) {
-                read.trace().begin(Stage.STORE);
-            }
-            if (left.decrementAndGet() == 0) {
-                home.execute(again);
-            }
-        }));
-        if (prefetches) {
-            reads.prefetch(key, () -> {
-                if (left.decrementAndGet() == 0) {
-                    again.run();
-                }
-            });
+        Glimpse glimpse = views.getFirst().served().contains(read.request().routingKey())
+                ? reads.glimpse(read.request())
+                : null;
+        boolean isCold = glimpse != null && glimpse.isCold();
+        Read confirmed = read.afterConfirmation(glimpse);
+        Unconfirmed waiting = new Unconfirmed(confirmed, reply, views.size() + (isCold ? 1 : 0));
+        if (glimpse != null && isCold) {
+            glimpse.fetch(waiting::countDown);
+        }
+        for (int i = 0; i < views.size(); i++) {
+            lines.await(views.get(i), read.round(), waiting);
         }
         return true;
     }
 
+    private static boolean hasSeveralKeys(Read read) {
+        return read.request() instanceof Request.Get get && get.keys().size() > 1;
+    }
+
     private List<ReplicaView> unconfirmedViews(Replica first, Read read) {
-        List<ReplicaView> views = new ArrayList<>(1);
-        views.add(first.view());
-        if (read.round() != Confirmations.NO_ROUND && read.request() instanceof Request.Get get) {
-            for (Key key : get.keys()) {
-                Replica next = views.getLast().shape().span().contains(key) ? null : replicas.floor(key);
-                if (next != null && next.view().serves(key)) {
-                    views.add(next.view());
-                }
+        ReplicaView own = first.view();
+        if (read.round() == Confirmations.NO_ROUND || !hasSeveralKeys(read)) {
+            return needsNoWait(own, read) ? List.of() : List.of(own);
+        }
+        List<ReplicaView> views = new ArrayList<>();
+        views.add(own);
+        for (Key key : ((Request.Get) read.request()).keys()) {
+            Replica next = views.getLast().shape().span().contains(key) ? null : replicas.floor(key);
+            if (next != null && next.view().serves(key)) {
+                views.add(next.view());
             }
         }
-        views.removeIf(view -> isConfirmed(view, read) || !view.holdsLease());
+        views.removeIf(view -> needsNoWait(view, read));
         return views;
+    }
+
+    private boolean needsNoWait(ReplicaView view, Read read) {
+        return isConfirmed(view, read) || !view.holdsLease();
     }
 
     /** If so, the clock has heard what its followers could tell of the time. */
@@ -213,6 +216,33 @@ final class ReadPath {
             confirmations.hearTime(view, read.round());
         }
         return upheld;
+    }
+
+    /** A read that runs once for each lease that is confirmed. It goes on after the last, or after its cold key if that is later. */
+    private final class Unconfirmed implements Runnable {
+        private final Read read;
+        private final Consumer<ReadOutcome> reply;
+        private final AtomicInteger awaited;
+
+        Unconfirmed(Read read, Consumer<ReadOutcome> reply, int awaited) {
+            this.read = read;
+            this.reply = reply;
+            this.awaited = new AtomicInteger(awaited);
+        }
+
+        @Override
+        public void run() {
+            if (read.glimpse() != null) {
+                read.trace().begin(Stage.STORE);
+            }
+            countDown();
+        }
+
+        void countDown() {
+            if (awaited.decrementAndGet() == 0) {
+                startAgain(read, reply);
+            }
+        }
     }
 
     /**

@@ -24,7 +24,7 @@
  *   <tr><td>Which path a kind of request takes</td><td>{@code Requests}</td></tr>
  *   <tr><td>What can come of a request on its way</td><td>{@code ReadOutcome}, {@code WriteOutcome}</td></tr>
  *   <tr><td>Waiting for a leader, and redirects</td><td>{@code WaitingRoom}</td></tr>
- *   <tr><td>What a read waits for</td><td>{@code EarlierWrites}, {@code Confirmations}, {@code ReadPath}</td></tr>
+ *   <tr><td>What a read waits for</td><td>{@code EarlierWrites}, {@code Confirmations}, {@code ReadLines}, {@code ReadPath}</td></tr>
  *   <tr><td>What a read shows, and for how long that holds</td><td>{@code Reads}, {@code SnapshotGet}, {@code Read}</td></tr>
  *   <tr><td>When a get shows that a key has expired</td><td>{@code Expiry}</td></tr>
  *   <tr><td>What is refused while an outage is on probation</td><td>{@code LagScreen}</td></tr>

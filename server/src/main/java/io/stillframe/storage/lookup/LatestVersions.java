@@ -10,6 +10,7 @@ import io.stillframe.storage.read.Layers;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.run.Lookup;
 import io.stillframe.storage.run.ReadQueue;
+import io.stillframe.storage.run.Stored;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +36,30 @@ public final class LatestVersions {
     /** Null unless the memtables or the cache have it. Never waits. */
     public @Nullable Version findCached(Key key) {
         Layers layers = current.layers();
-        return layers.bypassesCache(key) ? null : inMemory(layers, key, Row.hash(key));
+        return layers.bypassesCache(key) ? null : inMemory(layers, key, Row.hash(key), null);
+    }
+
+    /** The same, where {@code seen} was the key's newest version at some time since the runs were those given. */
+    @Nullable
+    Version findCached(Key key, long hash, Stored runs, @Nullable Version seen) {
+        Layers layers = current.layers();
+        return layers.bypassesCache(key) ? null : inMemory(layers, key, hash, layers.stored() == runs ? seen : null);
+    }
+
+    Stored runs() {
+        return current.layers().stored();
     }
 
     Get begin(Key key) {
         return new Get(key);
     }
 
-    private @Nullable Version inMemory(Layers layers, Key key, long hash) {
+    private @Nullable Version inMemory(Layers layers, Key key, long hash, @Nullable Version unlessRecent) {
         Version recent = layers.findRecent(key, hash, Long.MAX_VALUE);
-        return recent != null ? recent : cache.get(key, hash);
+        if (recent != null) {
+            return recent;
+        }
+        return unlessRecent != null ? unlessRecent : cache.get(key, hash);
     }
 
     /** One search, of the state in which it began. That stays pinned until this is closed. */
@@ -70,7 +85,7 @@ public final class LatestVersions {
                 if (layers.bypassesCache(key)) {
                     return null;
                 }
-                Version version = inMemory(layers, key, hash);
+                Version version = inMemory(layers, key, hash, null);
                 if (version != null) {
                     return version;
                 }

@@ -57,12 +57,12 @@ public final class Lookups implements AutoCloseable {
         start(new Request(key, then, onDamage, null));
     }
 
-    /** Any thread. See {@link io.stillframe.storage.Store#prefetch}. */
-    public void prefetch(Key key, Runnable then) {
-        start(new Request(key, _ -> then.run(), _ -> then.run(), then));
+    /** Any thread. */
+    public Glimpse glimpse(Key key) {
+        return new Glimpse(versions, this, key);
     }
 
-    private void start(Request request) {
+    void start(Request request) {
         LookupLoop best = null;
         for (LookupLoop loop : loops) {
             if (!loop.isSupported()) {
