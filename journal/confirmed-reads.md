@@ -16,7 +16,7 @@ A follower that has acknowledged a leader votes for no other until its promise l
 So if a majority are still in their epochs after a read arrived, nobody had been elected by then. The leader has every write that was acknowledged before the read.
 
 A read notes the number of the next question. Any answer to that or a later one counts for it, so a near peer has one question on its way at a time. The store is
-read afterwards, so a waiting read holds no value.
+asked afterwards, though a get may [read ahead](cost-of-a-get.md).
 
 | Answer | Confirmed |
 |---|---|

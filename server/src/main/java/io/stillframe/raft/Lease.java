@@ -1,7 +1,6 @@
 package io.stillframe.raft;
 
 import java.util.function.IntConsumer;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The promises that keep any other leader from being elected. Immutable, so any thread may check it. */
@@ -10,6 +9,11 @@ public final class Lease {
     private final int[] followers;
     private final long[] epochs;
     private final int followersNeeded;
+
+    /** A number for each follower. The source and the round are arguments, so that a check allocates nothing. */
+    public interface Told<S> {
+        long by(S source, int follower, long round);
+    }
 
     Lease(Promises promises, int[] followers, long[] epochs, int followersNeeded) {
         this.promises = promises;
@@ -20,7 +24,7 @@ public final class Lease {
 
     /** Whether no other leader can have been elected by now, provided that this one has not stepped down. */
     public boolean isValid() {
-        return restsOn(promises::heldFrom);
+        return restsOn(promises, 0, (held, follower, _) -> held.heldFrom(follower));
     }
 
     public void forEachFollower(IntConsumer action) {
@@ -30,13 +34,13 @@ public final class Lease {
     }
 
     /** The least value that enough followers do not exceed to make a majority with the leader; 0 if it needs none. */
-    public long leastOfMajority(IntToLongFunction valueOf) {
+    public <S> long leastOfMajority(S source, long round, Told<S> told) {
         long least = followersNeeded == 0 ? 0 : Long.MAX_VALUE;
         for (int follower : followers) {
-            long value = valueOf.applyAsLong(follower);
+            long value = told.by(source, follower, round);
             int missing = followersNeeded - 1;
             for (int i = 0; i < followers.length && missing > 0; i++) {
-                if (followers[i] != follower && valueOf.applyAsLong(followers[i]) <= value) {
+                if (followers[i] != follower && told.by(source, followers[i], round) <= value) {
                     missing--;
                 }
             }
@@ -48,10 +52,10 @@ public final class Lease {
     }
 
     /** Whether enough followers' promises, whose epochs the function gives, are those of this lease. */
-    public boolean restsOn(IntToLongFunction epochOf) {
+    public <S> boolean restsOn(S source, long round, Told<S> epochOf) {
         int missing = followersNeeded;
         for (int i = 0; i < followers.length && missing > 0; i++) {
-            if (epochs[i] != Promises.NO_EPOCH && epochOf.applyAsLong(followers[i]) == epochs[i]) {
+            if (epochs[i] != Promises.NO_EPOCH && epochOf.by(source, followers[i], round) == epochs[i]) {
                 missing--;
             }
         }

@@ -130,7 +130,9 @@ class ColdKeysTest {
         cluster.run(100);
 
         assertThat(get).isDone();
-        assertThat(((Response.Values) get.join()).versions().getFirst().value()).asString(UTF_8).isEqualTo("10");
+        assertThat(((Response.Values) get.join()).versions().getFirst().value())
+                .asString(UTF_8)
+                .isEqualTo("10");
     }
 
     private void stallReads(Duration duration) {

@@ -132,7 +132,8 @@ class FetchTest {
             test.runtime.runFor(Duration.ZERO);
 
             // The cache makes a new copy each time.
-            assertThat(glimpse.latest() != null && glimpse.latest() == glimpse.latest()).isEqualTo(isKept);
+            assertThat(glimpse.latest() != null && glimpse.latest() == glimpse.latest())
+                    .isEqualTo(isKept);
         }
     }
 

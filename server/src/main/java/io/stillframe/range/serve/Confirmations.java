@@ -63,13 +63,13 @@ public final class Confirmations {
     /** Any thread. Whether the view has a lease, and no other leader had been elected when the round was noted. */
     public boolean uphold(ReplicaView view, long round) {
         Lease lease = view.lease();
-        return lease != null && (round == NO_ROUND || lease.restsOn(node -> epochIn(round, node)));
+        return lease != null && (round == NO_ROUND || lease.restsOn(this, round, Confirmations::epochIn));
     }
 
     /** Any thread. Whether a majority has told the time since the round was noted. The clock then stamps above that. */
     boolean hearTime(ReplicaView view, long round) {
         Lease lease = view.lease();
-        long told = lease == null ? ClusterClock.UNKNOWN : lease.leastOfMajority(node -> timeIn(round, node));
+        long told = lease == null ? ClusterClock.UNKNOWN : lease.leastOfMajority(this, round, Confirmations::timeIn);
         if (told != ClusterClock.UNKNOWN && told > heard) {
             clock.stampAbove(told);
             heard = told;
@@ -125,13 +125,13 @@ public final class Confirmations {
         followers.values().forEach(Follower::askAgain);
     }
 
-    private long epochIn(long round, int node) {
+    private long epochIn(int node, long round) {
         Follower follower = followers.get(node);
         PromiseAnswer last = follower == null ? null : follower.last;
         return last != null && last.round() >= round ? last.epoch() : Promises.NO_EPOCH;
     }
 
-    private long timeIn(long round, int node) {
+    private long timeIn(int node, long round) {
         Follower follower = followers.get(node);
         PromiseAnswer last = follower == null ? null : follower.last;
         return last != null && last.round() >= round ? last.latest() : ClusterClock.UNKNOWN;

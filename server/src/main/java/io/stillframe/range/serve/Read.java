@@ -57,7 +57,8 @@ record Read(
     Read afterHolds(ClusterClock clock, ReplicaTable replicas) {
         long bound = clock.mayStampWrites() ? Math.min(arrivedBy, clock.stamp()) : arrivedBy;
         long upTo = asOf(request) == Request.LATEST ? bound : asOf(request);
-        return new Read(request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound, round, trace, null);
+        return new Read(
+                request, passed, EarlierWrites.ofHolds(request, upTo, replicas), outlines, bound, round, trace, null);
     }
 
     /** The same read, to go on once a range is sealed at a deadline. Later deadlines cannot hold it up again and again. */

@@ -166,9 +166,8 @@ final class ReadPath {
             return false;
         }
         read.trace().begin(Stage.CONFIRM);
-        Glimpse glimpse = views.getFirst().served().contains(read.request().routingKey())
-                ? reads.glimpse(read.request())
-                : null;
+        Glimpse glimpse =
+                views.getFirst().served().contains(read.request().routingKey()) ? reads.glimpse(read.request()) : null;
         boolean isCold = glimpse != null && glimpse.isCold();
         Read confirmed = read.afterConfirmation(glimpse);
         Unconfirmed waiting = new Unconfirmed(confirmed, reply, views.size() + (isCold ? 1 : 0));

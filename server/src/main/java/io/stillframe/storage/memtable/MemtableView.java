@@ -59,7 +59,7 @@ public record MemtableView(
 
     /** Whether it has clears or parcels, which are worth flushing soon although they take no memory. */
     public boolean changesSpans() {
-        return !clears.isEmpty() || !parcels.slices().isEmpty();
+        return !clears.isEmpty() || !parcels.isEmpty();
     }
 
     /** Whether a clear or a parcel may have changed the key. */
@@ -101,7 +101,7 @@ public record MemtableView(
         if (address != Memtable.NONE) {
             return Row.version(table.arena().data(address), Arena.offset(address), key);
         }
-        return parcels.slices().isEmpty() ? null : parcels.find(new Cursor(key, bound), hash);
+        return parcels.isEmpty() ? null : parcels.find(new Cursor(key, bound), hash);
     }
 
     boolean isCleared(int address) {

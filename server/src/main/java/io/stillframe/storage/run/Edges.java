@@ -1,7 +1,6 @@
 package io.stillframe.storage.run;
 
 import io.stillframe.protocol.Key;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -26,12 +25,13 @@ final class Edges {
     /** A key that is searched for. */
     record Sought(byte[] key, long[] head) {
         static Sought of(Key key) {
-            ByteBuffer padded = ByteBuffer.wrap(Arrays.copyOf(key.bytes(), HEAD_LONGS * Long.BYTES));
+            byte[] bytes = key.bytes();
             long[] head = new long[HEAD_LONGS];
-            for (int i = 0; i < HEAD_LONGS; i++) {
-                head[i] = padded.getLong();
+            for (int i = 0; i < Math.min(bytes.length, HEAD_LONGS * Long.BYTES); i++) {
+                head[i / Long.BYTES] |=
+                        Byte.toUnsignedLong(bytes[i]) << (Byte.SIZE * (Long.BYTES - 1 - i % Long.BYTES));
             }
-            return new Sought(key.bytes(), head);
+            return new Sought(bytes, head);
         }
     }
 
