@@ -21,9 +21,13 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,8 +136,10 @@ class FetchTest {
             test.runtime.runFor(Duration.ZERO);
 
             // The cache makes a new copy each time.
-            assertThat(glimpse.latest() != null && glimpse.latest() == glimpse.latest())
-                    .isEqualTo(isKept);
+            Set<@Nullable Version> copies = Collections.newSetFromMap(new IdentityHashMap<>());
+            copies.add(glimpse.latest());
+            copies.add(glimpse.latest());
+            assertThat(copies.size() == 1 && !copies.contains(null)).isEqualTo(isKept);
         }
     }
 
