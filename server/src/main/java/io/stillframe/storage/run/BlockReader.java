@@ -6,10 +6,19 @@ import io.stillframe.storage.row.Row;
 /** Fetches neighbouring blocks of a segment in one read, and checks and expands them one at a time. */
 final class BlockReader {
     private final Bytes own = new Bytes();
-    private final Bytes rows = new Bytes();
+    private final Bytes rows;
     private byte[] fetched = Bytes.NONE;
     private int fetchedFrom;
     private int fetchedTo;
+
+    BlockReader() {
+        this(new Bytes());
+    }
+
+    /** It expands blocks into this buffer. */
+    BlockReader(Bytes rows) {
+        this.rows = rows;
+    }
 
     /** It must not have been used for another segment since. */
     boolean hasFetched(IndexPage page, int block) {
@@ -34,9 +43,9 @@ final class BlockReader {
     }
 
     void use(ReadAhead.Window window) {
-        fetched = window.bytes();
-        fetchedFrom = window.offset();
-        fetchedTo = fetchedFrom + fetched.length;
+        fetched = window.bytes;
+        fetchedFrom = window.offset;
+        fetchedTo = window.end;
     }
 
     /** The rows of a fetched block, until the next call. */

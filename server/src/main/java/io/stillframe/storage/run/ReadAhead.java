@@ -1,5 +1,10 @@
 package io.stillframe.storage.run;
 
+import static io.stillframe.runtime.Invariants.check;
+
+import io.stillframe.storage.row.Bytes;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An export holds nothing between pages, and each page takes a little from every run. Without this it would read from
  * the disk once for each run and page, and wait for each in turn. With it, it reads each byte once, in large pieces.
  * Requests never come here. See journal/cold-reads.md.
+ *
+ * <p>A window's array is used again once it is neither kept nor in a scan's hands. A scan that is never closed only leaves
+ * its own to the collector. See journal/garbage-of-writes.md.
  */
 final class ReadAhead {
     /** Enough for a few scans of every run. */
@@ -18,8 +26,22 @@ final class ReadAhead {
     /** With the block that reaches beyond it, this is still one read from the disk. */
     private static final int WINDOW_BYTES_MAX = 112 << 10;
 
+    /** Scans take and give back about one at a time. */
+    private static final int SPARE_WINDOWS_MAX = 8;
+
+    /** Enough for the runs of a few scans. */
+    private static final int SPARE_ROWS_MAX = 64;
+
+    private static final int SPARE_ROWS_BYTES_MAX = 32 << 10;
+
     private final long bytesMax;
     private final int windowBytes;
+
+    /** The size of the arrays that are used again, which have room for an ordinary block beyond the window. */
+    private final int arrayBytes;
+
+    private final Deque<byte[]> spareWindows = new ArrayDeque<>();
+    private final Deque<Bytes> spareRows = new ArrayDeque<>();
 
     /** From the least recently used. */
     private final SequencedMap<Place, Kept> kept = new LinkedHashMap<>();
@@ -28,9 +50,24 @@ final class ReadAhead {
     private long period;
 
     /** Stored blocks, from this offset in their file. */
-    record Window(Place place, int offset, byte[] bytes) {
+    static final class Window {
+        final int offset;
+        final int end;
+        final byte[] bytes;
+        private final Place place;
+
+        /** The scans that have it, and one more while it is kept. */
+        private int holders = 1;
+
+        private Window(Place place, int offset, int end, byte[] bytes) {
+            this.place = place;
+            this.offset = offset;
+            this.end = end;
+            this.bytes = bytes;
+        }
+
         boolean has(IndexPage page, int block) {
-            return page.fileOffset(block) >= offset && page.fileOffset(block + 1) <= offset + bytes.length;
+            return page.fileOffset(block) >= offset && page.fileOffset(block + 1) <= end;
         }
     }
 
@@ -42,30 +79,59 @@ final class ReadAhead {
     ReadAhead(long bytesMax) {
         this.bytesMax = bytesMax;
         this.windowBytes = Math.clamp(bytesMax / WINDOWS_MIN, 1, WINDOW_BYTES_MAX);
+        this.arrayBytes = windowBytes + windowBytes / 8;
     }
 
     /**
-     * A window with the first block, and with those up to the last that start in the same part of the page. The one that
-     * the scan has left behind in this segment goes at once, so that it does not grow old on the heap.
+     * A window with the first block, and with those up to the last that start in the same part of the page. It is the scan's
+     * until it calls {@link #pass} or {@link #release}, once.
      */
-    Window window(IndexPage page, int first, int last, @Nullable Window passed) {
-        if (passed != null) {
-            drop(passed);
-        }
+    Window window(IndexPage page, int first, int last) {
         int offset = page.fileOffset(first);
         int partStart = offset - (offset - page.fileOffset(0)) % windowBytes;
         Place place = new Place(page.segment, false, partStart);
-        if (get(place) instanceof Window known && known.has(page, first)) {
+        Window known = hold(place, page, first);
+        if (known != null) {
             return known;
         }
         int end = Search.countWhile(first + 1, last + 1, block -> page.fileOffset(block) - partStart < windowBytes);
         if (end > first + 1 && page.storedBytes(end - 1) > IndexPage.LARGE_ROW_BYTES) {
             end--; // It is longer than a window, so it can only be the last.
         }
-        Window window = new Window(place, offset, new byte[page.fileOffset(end) - offset]);
-        page.segment.read(offset, window.bytes(), window.bytes().length, true);
-        put(place, window, window.bytes().length);
+        int length = page.fileOffset(end) - offset;
+        Window window = new Window(place, offset, offset + length, arrayFor(length));
+        page.segment.read(offset, window.bytes, length, true);
+        put(place, window, window.bytes.length);
         return window;
+    }
+
+    /** The scan has left the window behind, so it is kept no longer. */
+    synchronized void pass(Window window) {
+        Kept found = kept.get(window.place);
+        if (found != null && found.content() == window) {
+            kept.remove(window.place);
+            onRemoved(found);
+        }
+        release(window);
+    }
+
+    /** The scan reads no more of the window, but its next page may. */
+    synchronized void release(Window window) {
+        check(window.holders > 0, "a window is released once by each holder");
+        if (--window.holders == 0 && window.bytes.length == arrayBytes && spareWindows.size() < SPARE_WINDOWS_MAX) {
+            spareWindows.push(window.bytes);
+        }
+    }
+
+    /** A buffer for a scan to expand its blocks into. */
+    synchronized Bytes takeRows() {
+        return spareRows.isEmpty() ? new Bytes() : spareRows.pop();
+    }
+
+    synchronized void release(Bytes rows) {
+        if (rows.array().length <= SPARE_ROWS_BYTES_MAX && spareRows.size() < SPARE_ROWS_MAX) {
+            spareRows.push(rows);
+        }
     }
 
     /** The page with its whole filter. */
@@ -82,15 +148,19 @@ final class ReadAhead {
     /** Lets go of what nobody has used since the last call. */
     synchronized void endPeriod() {
         while (!kept.isEmpty() && kept.firstEntry().getValue().period() < period) {
-            bytes -= kept.pollFirstEntry().getValue().bytes();
+            onRemoved(kept.pollFirstEntry().getValue());
         }
+        spareWindows.clear();
+        spareRows.clear();
         period++;
     }
 
     synchronized void forget(Segment segment) {
         kept.entrySet().removeIf(entry -> {
             boolean goes = entry.getKey().segment() == segment;
-            bytes -= goes ? entry.getValue().bytes() : 0;
+            if (goes) {
+                onRemoved(entry.getValue());
+            }
             return goes;
         });
     }
@@ -104,19 +174,43 @@ final class ReadAhead {
         return found.content();
     }
 
-    private synchronized void drop(Window window) {
-        Kept found = kept.get(window.place());
-        if (found != null && found.content() == window) {
-            kept.remove(window.place());
-            bytes -= found.bytes();
+    private synchronized @Nullable Window hold(Place place, IndexPage page, int block) {
+        if (get(place) instanceof Window known && known.has(page, block)) {
+            known.holders++;
+            return known;
         }
+        return null;
+    }
+
+    private byte[] arrayFor(int length) {
+        if (length > arrayBytes || length < arrayBytes / 2) {
+            return new byte[length];
+        }
+        byte[] spare;
+        synchronized (this) {
+            spare = spareWindows.poll();
+        }
+        return spare == null ? new byte[arrayBytes] : spare;
     }
 
     private synchronized void put(Place place, Object content, int contentBytes) {
+        if (content instanceof Window window) {
+            window.holders++;
+        }
+        bytes += contentBytes;
         Kept replaced = kept.putLast(place, new Kept(content, contentBytes, period));
-        bytes += contentBytes - (replaced == null ? 0 : replaced.bytes());
+        if (replaced != null) {
+            onRemoved(replaced);
+        }
         while (bytes > bytesMax) {
-            bytes -= kept.pollFirstEntry().getValue().bytes();
+            onRemoved(kept.pollFirstEntry().getValue());
+        }
+    }
+
+    private void onRemoved(Kept removed) {
+        bytes -= removed.bytes();
+        if (removed.content() instanceof Window window) {
+            release(window);
         }
     }
 }

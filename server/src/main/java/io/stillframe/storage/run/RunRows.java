@@ -109,7 +109,20 @@ public final class RunRows extends RowSource {
         return Objects.requireNonNull(rows).whole();
     }
 
+    @Override
+    public void close() {
+        closeSlice();
+        exhaust();
+    }
+
+    private void closeSlice() {
+        if (rows != null) {
+            rows.close();
+        }
+    }
+
     private void openFrom(int first) {
+        closeSlice();
         for (index = first; index < slices.size(); index++) {
             Interval part = slice().interval().intersect(left);
             Segment segment = slice().segment();
@@ -126,6 +139,7 @@ public final class RunRows extends RowSource {
                     landOn(rows);
                     return;
                 }
+                closeSlice();
             }
         }
         exhaust();

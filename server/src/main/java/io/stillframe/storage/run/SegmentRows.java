@@ -23,10 +23,13 @@ final class SegmentRows extends RowSource {
     private final Access access;
     private final Cursor end;
     private final int lastPage;
-    private final BlockReader reader = new BlockReader();
+    private final BlockReader reader;
     private final Bytes loneRow = new Bytes();
     private @Nullable IndexPage page;
     private ReadAhead.@Nullable Window window;
+    /** What a bulk scan has borrowed to expand its blocks into, until it is closed. */
+    private @Nullable Bytes borrowed;
+
     private int pageNumber = -1;
 
     /** The last that may have rows of the interval, in the present page. */
@@ -44,6 +47,8 @@ final class SegmentRows extends RowSource {
         this.access = access;
         this.end = interval.end();
         this.lastPage = root.pageOf(end);
+        this.borrowed = access == Access.BULK ? readAhead().takeRows() : null;
+        this.reader = borrowed == null ? new BlockReader() : new BlockReader(borrowed);
         jumpTo(interval.start());
         stepTo(interval.start());
     }
@@ -94,6 +99,24 @@ final class SegmentRows extends RowSource {
             land(blockBytes > IndexPage.LARGE_ROW_BYTES ? expandAlone() : expand(), 0);
         }
         return this;
+    }
+
+    /** Only the thread that scans may call this, since other scans then overwrite its buffers. */
+    @Override
+    public void close() {
+        exhaust();
+        if (window != null) {
+            readAhead().release(window);
+            window = null;
+        }
+        if (borrowed != null) {
+            readAhead().release(borrowed);
+            borrowed = null;
+        }
+    }
+
+    private ReadAhead readAhead() {
+        return segment.owner().readAhead();
     }
 
     private boolean isLastInBlock() {
@@ -180,7 +203,11 @@ final class SegmentRows extends RowSource {
     private void fetchAhead() {
         IndexPage present = page();
         if (access == Access.BULK) {
-            window = segment.owner().readAhead().window(present, block, lastBlock, window);
+            if (window != null) {
+                readAhead().pass(window);
+                window = null;
+            }
+            window = readAhead().window(present, block, lastBlock);
             reader.use(window);
             return;
         }
