@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * {@link ArchiveException}, after which a write or delete may or may not have happened.
  */
 public interface Destination extends AutoCloseable {
-    /** Stores the parts, joined, as one file. It replaces a file of the same name. */
+    /** Stores the parts, joined, as one file, in place of any of the same name. It reads no part once it has returned. */
     void put(String name, List<byte[]> parts);
 
     /**

@@ -3,6 +3,8 @@ package io.stillframe.archive.format;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.stillframe.archive.destination.ArchiveException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -17,20 +19,39 @@ public final class BlockCodec {
     private final String name;
     private final @Nullable SectionCipher cipher;
     private byte[] decrypted = {};
+    private byte[] compressed = {};
+    private byte[] encrypted = {};
 
-    public BlockCodec(String name, @Nullable EncryptionKey key, byte[] salt) {
+    /** The start of an array, which the next block overwrites. */
+record Packed(byte[] array, int length) {}
+
+public BlockCodec(String name, @Nullable EncryptionKey key, byte[] salt) {
         this.name = name;
         cipher = key == null ? null : new SectionCipher(key, name, salt);
     }
 
     public byte[] pack(byte[] raw, long fileOffset) {
-        return pack(raw, raw.length, fileOffset);
+        Packed packed = pack(raw, raw.length, fileOffset);
+        return Arrays.copyOf(packed.array(), packed.length());
     }
 
     /** Packs the start of the array. */
-    public byte[] pack(byte[] raw, int length, long fileOffset) {
-        byte[] compressed = compressor.compress(raw, length);
-        return cipher == null ? compressed : cipher.encrypt(compressed, fileOffset);
+Packed pack(byte[] raw, int length, long fileOffset) {
+        boolean ordinary = length <= Block.SHARED_BYTES_MAX;
+        byte[] plain = atLeast(compressed, Compressor.boundOf(length));
+        compressed = ordinary ? plain : compressed;
+        int plainBytes = compressor.compress(raw, length, plain);
+        if (cipher == null) {
+            return new Packed(plain, plainBytes);
+        }
+        byte[] sealed = atLeast(encrypted, SectionCipher.sealedBytes(plainBytes));
+        encrypted = ordinary ? sealed : encrypted;
+        return new Packed(sealed, cipher.encrypt(plain, plainBytes, fileOffset, sealed));
+    }
+
+    /** With room to spare, since the next block may be a little longer. */
+    private static byte[] atLeast(byte[] kept, int bytes) {
+        return kept.length >= bytes ? kept : new byte[bytes + Math.min(bytes, Block.SHARED_BYTES_MAX) / 16];
     }
 
     public byte[] unpack(byte[] stored, long fileOffset, int rawBytes) {
@@ -50,10 +71,10 @@ public final class BlockCodec {
         }
     }
 
-    private void decompress(byte[] compressed, int at, int length, byte[] raw, int rawBytes) {
+    private void decompress(byte[] packed, int at, int length, byte[] raw, int rawBytes) {
         ZstdDecompressCtx zstd = Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdDecompressCtx::new);
         try {
-            int found = zstd.decompressByteArray(raw, 0, rawBytes, compressed, at, length);
+            int found = zstd.decompressByteArray(raw, 0, rawBytes, packed, at, length);
             if (found != rawBytes) {
                 throw ArchiveException.damaged(name, "a block has the wrong size");
             }

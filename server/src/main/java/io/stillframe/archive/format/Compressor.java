@@ -2,7 +2,6 @@ package io.stillframe.archive.format;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -27,48 +26,38 @@ final class Compressor {
     private static final double QUICK_GROWTH_MAX = 1.05;
 
     /** Setting one up is a quarter of the work for a block. There are as many as threads ever compressed at once. */
-    private static final Deque<Workspace> IDLE = new ConcurrentLinkedDeque<>();
+    private static final Deque<ZstdCompressCtx> IDLE = new ConcurrentLinkedDeque<>();
 
     private int level = THOROUGH_LEVEL;
     private long blocks;
 
-    /** A context, and room for what it makes of an ordinary block. */
-    private static final class Workspace {
-        private final ZstdCompressCtx context = new ZstdCompressCtx();
-        private final byte[] room = new byte[boundOf(Block.SHARED_BYTES_MAX)];
-
-        byte[] compress(byte[] raw, int length, int level) {
-            byte[] into = length <= Block.SHARED_BYTES_MAX ? room : new byte[boundOf(length)];
-            return Arrays.copyOf(into, context.setLevel(level).compressByteArray(into, 0, into.length, raw, 0, length));
-        }
-    }
-
-    /** Compresses the start of the array. */
-    byte[] compress(byte[] raw, int length) {
+    /** Compresses the start of one array into the start of another, of {@link #boundOf} or more. Returns the length. */
+    int compress(byte[] raw, int length, byte[] into) {
         if (blocks++ % BLOCKS_PER_TRIAL != FIRST_TRIAL_BLOCK) {
-            return compress(raw, length, level);
+            return compress(raw, length, level, into);
         }
-        byte[] thorough = compress(raw, length, THOROUGH_LEVEL);
+        int thoroughBytes = compress(raw, length, THOROUGH_LEVEL, into);
+        byte[] trial = new byte[boundOf(length)];
         level = THOROUGH_LEVEL;
         for (int quick : QUICK_LEVELS) {
-            if (compress(raw, length, quick).length <= QUICK_GROWTH_MAX * thorough.length) {
+            if (compress(raw, length, quick, trial) <= QUICK_GROWTH_MAX * thoroughBytes) {
                 level = quick;
                 break;
             }
         }
-        return thorough;
+        return thoroughBytes;
     }
 
-    private static byte[] compress(byte[] raw, int length, int level) {
-        Workspace workspace = Objects.requireNonNullElseGet(IDLE.poll(), Workspace::new);
+    private static int compress(byte[] raw, int length, int level, byte[] into) {
+        ZstdCompressCtx context = Objects.requireNonNullElseGet(IDLE.poll(), ZstdCompressCtx::new);
         try {
-            return workspace.compress(raw, length, level);
+            return context.setLevel(level).compressByteArray(into, 0, into.length, raw, 0, length);
         } finally {
-            IDLE.push(workspace);
+            IDLE.push(context);
         }
     }
 
-    private static int boundOf(int length) {
+    static int boundOf(int length) {
         return (int) Zstd.compressBound(length);
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataFileWriter {
     /** What an upload that hangs still holds, once its file is {@linkplain #abandon abandoned}. */
-    public static final int ABANDONED_BYTES_MAX = 2 * FileParts.PART_BYTES_MAX;
+    public static final int ABANDONED_BYTES_MAX = 512 << 10;
 
     private final FileStorer storer;
     private final String name;
@@ -90,7 +90,9 @@ public final class DataFileWriter {
         }
         uploading = true;
         if (storedBytes > 0) {
+            parts.end();
             storer.store(name, parts, limits);
+            parts.recycle();
         }
         return pieces.stream().map(this::withFileSize).toList();
     }
@@ -107,8 +109,8 @@ public final class DataFileWriter {
                 : new Piece(piece.start(), piece.end(), stored.inFileOf(storedBytes), piece.checksum());
     }
 
-    private void append(byte[] part) {
-        parts.append(part);
-        storedBytes += part.length;
+    private void append(byte[] bytes, int length) {
+        parts.append(bytes, length);
+        storedBytes += length;
     }
 }

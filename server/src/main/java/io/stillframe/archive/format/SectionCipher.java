@@ -40,7 +40,8 @@ final class SectionCipher {
     static Key seal(EncryptionKey key, String name, byte[] plain) {
         byte[] salt = new byte[Footer.SALT_BYTES];
         new SecureRandom().nextBytes(salt);
-        byte[] sealed = new SectionCipher(key, name, salt).encrypt(plain, 0);
+        byte[] sealed = new byte[sealedBytes(plain.length)];
+        new SectionCipher(key, name, salt).encrypt(plain, plain.length, 0, sealed);
         return Key.of(ByteBuffer.allocate(salt.length + sealed.length)
                 .put(salt)
                 .put(sealed)
@@ -57,14 +58,18 @@ final class SectionCipher {
         return Arrays.copyOf(plain, cipher.decrypt(stored, Footer.SALT_BYTES, plain.length, 0, plain));
     }
 
-    byte[] encrypt(byte[] plain, long fileOffset) {
-        byte[] sealed = new byte[plain.length + Math.ceilDiv(plain.length, CHUNK_BYTES) * TAG_BYTES];
+    static int sealedBytes(int plainBytes) {
+        return plainBytes + Math.ceilDiv(plainBytes, CHUNK_BYTES) * TAG_BYTES;
+    }
+
+    /** Encrypts the start of one array into the start of another. Returns the {@linkplain #sealedBytes sealed length}. */
+    int encrypt(byte[] plain, int bytes, long fileOffset, byte[] sealed) {
         int to = 0;
-        for (int from = 0; from < plain.length; from += CHUNK_BYTES) {
-            int length = Math.min(CHUNK_BYTES, plain.length - from);
+        for (int from = 0; from < bytes; from += CHUNK_BYTES) {
+            int length = Math.min(CHUNK_BYTES, bytes - from);
             to += run(Cipher.ENCRYPT_MODE, fileOffset + to, plain, from, length, sealed, to);
         }
-        return sealed;
+        return to;
     }
 
     /** Decrypts part of one array into the start of another, which is as long. Returns the plain length. */

@@ -6,8 +6,9 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ final class SectionWriter {
 
     private final String file;
     private final long offset;
-    private final Consumer<byte[]> output;
+    private final ObjIntConsumer<byte[]> output;
     private final boolean encrypted;
     private final byte[] salt = new byte[Footer.SALT_BYTES];
     private final BlockCodec codec;
@@ -32,7 +33,8 @@ final class SectionWriter {
     private long versions;
     private boolean hasDeadlines;
 
-    SectionWriter(String file, long offset, @Nullable EncryptionKey key, Consumer<byte[]> output) {
+    /** The output is given the start of an array, which it must copy. */
+    SectionWriter(String file, long offset, @Nullable EncryptionKey key, ObjIntConsumer<byte[]> output) {
         this.file = file;
         this.offset = offset;
         this.output = output;
@@ -76,7 +78,7 @@ final class SectionWriter {
         check(index.size() <= Footer.INDEX_BYTES_MAX, "an index can be read back");
         byte[] tail =
                 new Footer(salt, index.size(), encrypted, hasDeadlines).appendTo(codec.pack(index.toBytes(), end));
-        emit(tail);
+        emit(tail, tail.length);
         return new Section(
                 file, end, offset, end - offset, tail.length, Digests.sha256Hex(tail), versions, logicalBytes);
     }
@@ -91,15 +93,16 @@ final class SectionWriter {
             return;
         }
         checksum.update(block.array(), 0, block.size());
-        byte[] stored = codec.pack(block.array(), block.size(), end);
-        check(Math.max(block.size(), stored.length) <= Block.BYTES_MAX, "a block can be read back");
-        new Block(end, stored.length, block.size(), Digests.crc32c(stored), blockFirstKey).writeTo(index);
-        emit(stored);
+        BlockCodec.Packed stored = codec.pack(block.array(), block.size(), end);
+        int length = stored.length();
+        check(Math.max(block.size(), length) <= Block.BYTES_MAX, "a block can be read back");
+        new Block(end, length, block.size(), Digests.crc32c(stored.array(), 0, length), blockFirstKey).writeTo(index);
+        emit(stored.array(), length);
         block.clear();
     }
 
-    private void emit(byte[] bytes) {
-        output.accept(bytes);
-        end += bytes.length;
+    private void emit(byte[] bytes, int length) {
+        output.accept(bytes, length);
+        end += length;
     }
 }

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.DirectoryDestination;
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,7 +18,7 @@ class FilePartsTest {
     @Test
     void anAbandonedFileIsNeverStoredInPart(@TempDir Path folder) {
         FileParts parts = new FileParts();
-        parts.append(new byte[4 << 20]);
+        parts.append(new byte[4 << 20], 4 << 20);
         Iterator<byte[]> hung = parts.iterator();
         assertThat(hung.next()).hasSize(FileParts.PART_BYTES_MAX);
 
@@ -25,5 +29,34 @@ class FilePartsTest {
         assertThatThrownBy(() -> new DirectoryDestination(folder).put("file", parts))
                 .isInstanceOf(ArchiveException.class);
         assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void filesThatShareRecycledPartsKeepTheirOwnBytes() {
+        Random random = new Random(1);
+        List<FileParts> open = new ArrayList<>();
+        List<byte[]> contents = new ArrayList<>();
+        for (int file = 0; file < 50; file++) {
+            FileParts parts = new FileParts();
+            ByteArrayOutputStream expected = new ByteArrayOutputStream();
+            for (int block = random.nextInt(6); block >= 0; block--) {
+                byte[] bytes = new byte[2 * FileParts.PART_BYTES_MAX];
+                random.nextBytes(bytes);
+                int length = random.nextBoolean() ? FileParts.PART_BYTES_MAX : random.nextInt(bytes.length);
+                parts.append(bytes, length);
+                expected.write(bytes, 0, length);
+            }
+            parts.end();
+            open.add(parts);
+            contents.add(expected.toByteArray());
+            if (open.size() == 3) {
+                FileParts oldest = open.removeFirst();
+                ByteArrayOutputStream stored = new ByteArrayOutputStream();
+                oldest.end();
+                oldest.forEach(stored::writeBytes);
+                assertThat(stored.toByteArray()).isEqualTo(contents.removeFirst());
+                oldest.recycle();
+            }
+        }
     }
 }
