@@ -35,7 +35,7 @@ public interface Engine extends AutoCloseable {
     /** The rows from {@code start}, inclusive, to {@code end}, exclusive. */
     record Bounds(byte[] start, byte[] end) {}
 
-    /** Changes that apply in order and become visible together. */
+    /** Changes that apply in order and become visible together. Their arrays must not change until the commit. */
     interface Writes {
         /** Stores the header followed by the body, which saves the caller from joining them. */
         void put(Table table, byte[] row, byte[] header, byte[] body);

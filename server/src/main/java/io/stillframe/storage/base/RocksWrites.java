@@ -1,12 +1,18 @@
 package io.stillframe.storage.base;
 
+import io.stillframe.storage.row.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
  * Builds RocksDB's serialized form of a write batch, so that a batch costs three native calls instead of one for each
- * row. That form is also the format of RocksDB's log files, which keeps it stable.
+ * row. That form is also the format of RocksDB's log files, which keeps it stable. A flush writes
+ * megabytes, so the records are only noted until the commit, which makes one array of the right size.
  */
 final class RocksWrites implements Engine.Writes {
     /** A sequence number, which RocksDB fills in, and the count of records, little-endian. */
@@ -17,17 +23,30 @@ final class RocksWrites implements Engine.Writes {
     private static final byte PUT = 0x5;
     private static final byte DELETE_RANGE = 0xe;
 
-    /** A record's type and its three numbers at their longest. */
-    private static final int RECORD_OVERHEAD_BYTES = 16;
+    /** A delete has no value. That of the others is the header followed by the body. */
+    private record Change(byte type, int family, byte[] row, byte[] header, byte[] body) {
+        int bytes() {
+            int valueBytes = header.length + body.length;
+            return 1
+                    + varintBytes(family)
+                    + varintBytes(row.length)
+                    + row.length
+                    + (type == DELETE ? 0 : varintBytes(valueBytes) + valueBytes);
+        }
 
-    private static final int KEPT_BUFFER_BYTES = 2 << 20;
+        void writeTo(ByteBuffer out) {
+            writeVarint(out.put(type), family);
+            writeVarint(out, row.length).put(row);
+            if (type != DELETE) {
+                writeVarint(out, header.length + body.length).put(header).put(body);
+            }
+        }
+    }
 
     private final RocksHandle handle;
     private final WriteOptions options;
     private final int[] familyIds;
-    private byte[] buffer = new byte[4096];
-    private int size;
-    private int records;
+    private final List<Change> changes = new ArrayList<>();
 
     RocksWrites(RocksHandle handle, WriteOptions options) {
         this.handle = handle;
@@ -38,66 +57,46 @@ final class RocksWrites implements Engine.Writes {
     }
 
     RocksWrites reset() {
-        if (buffer.length > KEPT_BUFFER_BYTES) {
-            buffer = new byte[KEPT_BUFFER_BYTES];
-        }
-        size = HEADER_BYTES;
-        records = 0;
+        changes.clear();
         return this;
     }
 
     @Override
     public void put(Table table, byte[] row, byte[] header, byte[] body) {
-        startRecord(PUT, table, row, header.length + body.length);
-        writeVarint(header.length + body.length);
-        write(header);
-        write(body);
+        changes.add(new Change(PUT, familyIds[table.ordinal()], row, header, body));
     }
 
     @Override
     public void delete(Table table, byte[] row) {
-        startRecord(DELETE, table, row, 0);
+        changes.add(new Change(DELETE, familyIds[table.ordinal()], row, Bytes.NONE, Bytes.NONE));
     }
 
     @Override
     public void deleteRange(Table table, Engine.Bounds bounds) {
-        startRecord(DELETE_RANGE, table, bounds.start(), bounds.end().length);
-        writeVarint(bounds.end().length);
-        write(bounds.end());
+        changes.add(new Change(DELETE_RANGE, familyIds[table.ordinal()], bounds.start(), Bytes.NONE, bounds.end()));
     }
 
     @Override
     public void commit() {
-        for (int i = 0; i < Integer.BYTES; i++) {
-            buffer[COUNT_OFFSET + i] = (byte) (records >>> (i * Byte.SIZE));
-        }
-        try (WriteBatch batch = new WriteBatch(Arrays.copyOf(buffer, size))) {
+        int bytes = changes.stream().mapToInt(Change::bytes).reduce(HEADER_BYTES, Math::addExact);
+        ByteBuffer out = ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        out.position(COUNT_OFFSET).putInt(changes.size());
+        changes.forEach(change -> change.writeTo(out));
+        changes.clear();
+        try (WriteBatch batch = new WriteBatch(out.array())) {
             handle.run(database -> database.write(options, batch));
         }
     }
 
-    private void startRecord(byte type, Table table, byte[] row, int valueBytes) {
-        int needed = Math.addExact(size, RECORD_OVERHEAD_BYTES + row.length + valueBytes);
-        if (needed > buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.max(needed, 2 * buffer.length));
-        }
-        records++;
-        buffer[size++] = type;
-        writeVarint(familyIds[table.ordinal()]);
-        writeVarint(row.length);
-        write(row);
+    private static int varintBytes(int number) {
+        return 1 + (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(number | 1)) / 7;
     }
 
-    private void writeVarint(int number) {
+    private static ByteBuffer writeVarint(ByteBuffer out, int number) {
         int rest = number;
         for (; rest >= 0x80; rest >>>= 7) {
-            buffer[size++] = (byte) (rest | 0x80);
+            out.put((byte) (rest | 0x80));
         }
-        buffer[size++] = (byte) rest;
-    }
-
-    private void write(byte[] bytes) {
-        System.arraycopy(bytes, 0, buffer, size, bytes.length);
-        size += bytes.length;
+        return out.put((byte) rest);
     }
 }
