@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Malformed input throws {@link StillframeException} and allocates little. */
 public final class ByteReader {
+    private static final int PRESIZED_ITEMS_MAX = 64;
+
     private final byte[] buffer;
     private final int end;
     private int position;
@@ -155,7 +157,7 @@ public final class ByteReader {
         if (count <= 1) {
             return count == 0 ? List.of() : List.of(readItem.apply(this));
         }
-        List<T> items = new ArrayList<>();
+        List<T> items = new ArrayList<>(Math.min(count, PRESIZED_ITEMS_MAX));
         for (int i = 0; i < count; i++) {
             items.add(readItem.apply(this));
         }

@@ -6,6 +6,8 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
+import java.util.RandomAccess;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +101,13 @@ public final class ByteWriter {
 
     public <T> ByteWriter writeList(Collection<T> items, BiConsumer<ByteWriter, T> writeItem) {
         writeVarint(items.size());
-        for (T item : items) {
-            writeItem.accept(this, item);
+        if (items instanceof List<T> list && list instanceof RandomAccess) {
+            // Lists of so many classes come here that the compiler cannot do away with an iterator.
+            for (int i = 0; i < list.size(); i++) {
+                writeItem.accept(this, list.get(i));
+            }
+        } else {
+            items.forEach(item -> writeItem.accept(this, item));
         }
         return this;
     }

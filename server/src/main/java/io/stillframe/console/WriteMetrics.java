@@ -1,5 +1,7 @@
 package io.stillframe.console;
 
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -23,6 +25,8 @@ final class WriteMetrics {
     /** Writes are called slow by the percentile of this many before them. */
     private static final int WINDOW_WRITES = 1000;
 
+    private record Series(Stage stage, DistributionDataPoint all, CounterDataPoint slow) {}
+
     private final Histogram duration = histogram(
                     "write_duration_seconds", "Time from receiving a write to answering it")
             .build();
@@ -41,6 +45,12 @@ final class WriteMetrics {
             .withoutExemplars()
             .build();
 
+    private final List<Series> ofLeader = STAGES.stream()
+            .filter(stage -> stage != Stage.GATEWAY)
+            .map(stage ->
+                    new Series(stage, stages.labelValues(stage.toString()), slowStages.labelValues(stage.toString())))
+            .toList();
+
     private final Recorder window = new Recorder(2);
     private int writesInWindow;
     private long slowNanos = Long.MAX_VALUE;
@@ -58,10 +68,12 @@ final class WriteMetrics {
     void record(Trace write) {
         duration.observe(Unit.nanosToSeconds(write.serviceNanos()));
         boolean slow = isSlow(write.totalNanos());
-        for (Stage stage : STAGES.subList(Stage.ARRIVAL.ordinal(), STAGES.size())) {
-            double seconds = Unit.nanosToSeconds(write.nanos(stage));
-            stages.labelValues(stage.toString()).observe(seconds);
-            slowStages.labelValues(stage.toString()).inc(slow ? seconds : 0);
+        for (Series series : ofLeader) {
+            double seconds = Unit.nanosToSeconds(write.nanos(series.stage()));
+            series.all().observe(seconds);
+            if (slow) {
+                series.slow().inc(seconds);
+            }
         }
         slowWrites.inc(slow ? 1 : 0);
     }

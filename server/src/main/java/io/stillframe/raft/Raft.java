@@ -228,7 +228,8 @@ public final class Raft {
         if (previous > commit && log.termAt(previous) != append.previousTerm()) {
             return new Rejected(log.term(), epoch, previous, commit);
         }
-        for (Entry entry : append.entries()) {
+        for (int i = 0; i < append.entries().size(); i++) {
+            Entry entry = append.entries().get(i);
             long index = entry.index();
             if (index > commit && (index > log.lastIndex() || log.termAt(index) != entry.term())) {
                 if (removesSelf(entry)) {

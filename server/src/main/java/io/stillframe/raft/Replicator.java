@@ -149,8 +149,8 @@ final class Replicator {
         }
         long previous = Math.max(member.next - 1, log.baseIndex());
         host.send(member.node, new Append(term, previous, log.termAt(previous), raft.commit(), entries));
-        for (Entry entry : entries) {
-            member.onSent(entry);
+        for (int i = 0; i < entries.size(); i++) {
+            member.onSent(entries.get(i));
         }
         member.sentCommit = Math.min(raft.commit(), member.next - 1);
         member.probeDue = false;

@@ -35,8 +35,10 @@ public enum Stage {
 
     public static final List<Stage> ALL = List.of(values());
 
+    private final String label = name().toLowerCase(Locale.ROOT);
+
     @Override
     public String toString() {
-        return name().toLowerCase(Locale.ROOT);
+        return label;
     }
 }

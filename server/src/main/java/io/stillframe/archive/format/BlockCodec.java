@@ -3,7 +3,6 @@ package io.stillframe.archive.format;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.stillframe.archive.destination.ArchiveException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
@@ -23,9 +22,9 @@ public final class BlockCodec {
     private byte[] encrypted = {};
 
     /** The start of an array, which the next block overwrites. */
-record Packed(byte[] array, int length) {}
+    record Packed(byte[] array, int length) {}
 
-public BlockCodec(String name, @Nullable EncryptionKey key, byte[] salt) {
+    public BlockCodec(String name, @Nullable EncryptionKey key, byte[] salt) {
         this.name = name;
         cipher = key == null ? null : new SectionCipher(key, name, salt);
     }
@@ -36,7 +35,7 @@ public BlockCodec(String name, @Nullable EncryptionKey key, byte[] salt) {
     }
 
     /** Packs the start of the array. */
-Packed pack(byte[] raw, int length, long fileOffset) {
+    Packed pack(byte[] raw, int length, long fileOffset) {
         boolean ordinary = length <= Block.SHARED_BYTES_MAX;
         byte[] plain = atLeast(compressed, Compressor.boundOf(length));
         compressed = ordinary ? plain : compressed;

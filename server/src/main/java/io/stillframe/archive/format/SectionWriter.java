@@ -6,7 +6,6 @@ import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;

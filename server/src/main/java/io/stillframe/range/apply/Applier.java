@@ -64,11 +64,16 @@ public final class Applier {
 
     /** One commit of the store's, with a task for each of some replicas. */
     private static final class Batch {
-        final List<Replica> replicas = new ArrayList<>();
-        final List<ApplyTask> tasks = new ArrayList<>();
+        final List<Replica> replicas;
+        final List<ApplyTask> tasks;
         final List<ColdKeys.Resumption> resumed = new ArrayList<>(0);
         long bytes;
         boolean concernsNode;
+
+        Batch(int expectedTasks) {
+            replicas = new ArrayList<>(expectedTasks);
+            tasks = new ArrayList<>(expectedTasks);
+        }
 
         void add(Replica replica, ApplyTask task) {
             concernsNode |= goesAlone(task.entries().getFirst());
@@ -157,7 +162,7 @@ public final class Applier {
     }
 
     private void dispatchBatch() {
-        Batch batch = new Batch();
+        Batch batch = new Batch(resumable.size() + ready.size());
         while (batch.bytes < node.valueOf(BATCH_BYTES) && !resumable.isEmpty()) {
             ColdKeys.Resumption resumption = resumable.remove();
             batch.add(resumption.custody().replica, resumption.task());
@@ -181,7 +186,7 @@ public final class Applier {
     private void dispatchAlone(Replica replica) {
         ApplyTask task = scheduler.isStopped() ? null : nextTask(replica);
         if (task != null) {
-            Batch alone = new Batch();
+            Batch alone = new Batch(1);
             alone.add(replica, task);
             handToWriter(alone);
         }
@@ -259,7 +264,7 @@ public final class Applier {
         Replica replica = custody.replica;
         custody.letGo();
         if (!scheduler.isStopped()) {
-            Batch alone = new Batch();
+            Batch alone = new Batch(1);
             alone.add(replica, new ApplyTask(replica.state(), List.of(entry), null, large, Map.of()));
             handToWriter(alone);
         }
@@ -324,8 +329,10 @@ public final class Applier {
         if (result.coldKeys().isEmpty()) {
             return;
         }
-        List<Entry> waiting =
-                task.entries().subList(result.outcomes().size(), task.entries().size());
+        List<Entry> waiting = result.outcomes().isEmpty()
+                ? task.entries()
+                : task.entries()
+                        .subList(result.outcomes().size(), task.entries().size());
         Custody custody = replica.hold(Custody.Reason.COLD_KEYS);
         coldKeys.fetch(
                 custody,
@@ -412,8 +419,8 @@ public final class Applier {
 
     static long bytesOf(List<Entry> entries) {
         long bytes = 0;
-        for (Entry entry : entries) {
-            bytes += entry.payload().length;
+        for (int i = 0; i < entries.size(); i++) {
+            bytes += entries.get(i).payload().length;
         }
         return bytes;
     }

@@ -116,8 +116,9 @@ public final class Outbox {
     private static long weigh(PeerMessage message) {
         long bytes = MESSAGE_BYTES;
         if (message instanceof PeerMessage.ForRaft(long _, RaftMessage.Append append)) {
-            for (Entry entry : append.entries()) {
-                bytes += MESSAGE_BYTES + entry.payload().length;
+            List<Entry> entries = append.entries();
+            for (int i = 0; i < entries.size(); i++) {
+                bytes += MESSAGE_BYTES + entries.get(i).payload().length;
             }
         }
         return bytes;

@@ -34,7 +34,7 @@ public final class ReplicaQueue {
         return waiting.isEmpty();
     }
 
-    int size() {
+    public int size() {
         return waiting.size();
     }
 }

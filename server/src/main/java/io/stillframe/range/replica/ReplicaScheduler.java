@@ -133,7 +133,7 @@ public final class ReplicaScheduler {
             return;
         }
         List<Runnable> tasks = afterSync;
-        afterSync = new ArrayList<>();
+        afterSync = new ArrayList<>(tasks.size());
         syncsInFlight++;
         syncing.start();
         wal.syncOnStrand(() -> {

@@ -43,7 +43,7 @@ final class StampLines {
             place--;
         }
         if (place == 0 || line.get(place - 1).round() < round) {
-            Batch batch = new Batch(round, new ArrayList<>());
+            Batch batch = new Batch(round, new ArrayList<>(2));
             line.add(place++, batch);
             confirmations.awaitTime(
                     replica.view(), round, () -> replica.loop.strand().dispatch(() -> release(replica, batch)));
@@ -58,7 +58,7 @@ final class StampLines {
         }
         long through = confirmations.hearTime(replica.view(), last.round()) ? last.round() : Long.MAX_VALUE;
         List<Batch> line = requireNonNull(lines.get(replica));
-        List<Pending> due = new ArrayList<>();
+        List<Pending> due = new ArrayList<>(last.writes().size());
         while (!line.isEmpty() && line.getFirst().round() <= through) {
             List<Pending> writes = line.removeFirst().writes();
             due.addAll(writes);

@@ -38,6 +38,8 @@ public record Applied(
     }
 
     Applied with(Tombstone tombstone, HeldKeys held) {
-        return new Applied(shape, position, outcomes, hashes, born, tombstone, held, coldKeys, lackedBytes);
+        return tombstone == tombstoneOfBorn && held == heldKeys
+                ? this
+                : new Applied(shape, position, outcomes, hashes, born, tombstone, held, coldKeys, lackedBytes);
     }
 }

@@ -90,12 +90,14 @@ final class EntryApplier {
             return new Applied(state.shape, state.applied, outcomes, hashes, null, List.of(), 0);
         }
         long lackedBytes = 0;
+        List<Key> keysRead = List.of();
         for (Entry entry : entries) {
             check(entry.index() == state.applied.index() + 1, "entries are applied in order");
             check(entry.timestamp() > state.applied.timestamp(), "timestamps rise in log order");
             LogCommand command = commandIn(entry);
             known = task.large() == null ? state.unreadable.failureOf(entry, command) : task.large();
-            boolean cold = known == null && !areAtHand(keysRead(command));
+            keysRead = known == null ? keysRead(command) : List.of();
+            boolean cold = known == null && !areAtHand(keysRead);
             lackedBytes = cold ? 0 : takeDiskRoom(command);
             state.parked = cold || lackedBytes > 0;
             if (state.parked) {
@@ -108,9 +110,8 @@ final class EntryApplier {
         }
         // A frozen range's later entries may be stamped long after the merge that takes its receipts.
         state.sweep(state.shape.sealedAt(state.applied));
-        List<Key> coldKeys = state.parked && lackedBytes == 0
-                ? coldKeysOf(entries.subList(outcomes.size(), entries.size()))
-                : List.of();
+        List<Key> coldKeys =
+                state.parked && lackedBytes == 0 ? coldKeysOf(keysRead, entries, outcomes.size() + 1) : List.of();
         return new Applied(state.shape, state.applied, outcomes, hashes, born, coldKeys, lackedBytes);
     }
 
@@ -178,20 +179,33 @@ final class EntryApplier {
         if (replies.isFullOfVersions()) {
             return keys.isEmpty();
         }
-        for (Key key : keys.size() > 1 ? new LinkedHashSet<>(keys) : keys) {
-            lastFound = atHand(key);
-            if (lastFound == null) {
+        if (keys.size() <= 1) {
+            return keys.isEmpty() || isAtHand(keys.getFirst());
+        }
+        for (Key key : new LinkedHashSet<>(keys)) {
+            if (!isAtHand(key)) {
                 return false;
             }
         }
         return true;
     }
 
-    /** The first entry's keys all count, so that it is sure to be applied next time, whatever the cache drops. */
-    private List<Key> coldKeysOf(List<Entry> waiting) {
-        Set<Key> seen = new LinkedHashSet<>(keysRead(commandIn(waiting.getFirst())));
+    private boolean isAtHand(Key key) {
+        lastFound = atHand(key);
+        return lastFound != null;
+    }
+
+    /**
+     * What the stopped entry and those from the position on lack. The stopped one's keys all count, so that it is sure to be
+     * applied next time, whatever the cache drops.
+     */
+    private List<Key> coldKeysOf(List<Key> ofStopped, List<Entry> entries, int following) {
+        if (following == entries.size() && ofStopped.size() == 1) {
+            return ofStopped;
+        }
+        Set<Key> seen = new LinkedHashSet<>(ofStopped);
         List<Key> cold = new ArrayList<>(seen);
-        for (Entry entry : waiting.subList(1, waiting.size())) {
+        for (Entry entry : entries.subList(following, entries.size())) {
             LogCommand command = commandIn(entry);
             if (state.unreadable.failureOf(entry, command) != null) {
                 continue;

@@ -47,6 +47,7 @@ final class Journal {
 
     private static final Knob RECEIPT_BYTES_MAX = Knob.limit("bytes of receipts in memory", 1 << 30);
 
+    private static final int ROW_HEADER_BYTES_MAX = 32;
     private static final long BEFORE_START = Long.MIN_VALUE;
 
     private final Store store;
@@ -110,7 +111,9 @@ final class Journal {
             case JournalPage.Advanced(RangeState state) -> {
                 memory.onUsed(state, commits);
                 countHeld(state, state.heldBytes());
-                unsavedSince.putIfAbsent(state, pageNumber);
+                if (!unsavedSince.containsKey(state)) {
+                    unsavedSince.put(state, pageNumber);
+                }
             }
             case JournalPage.Saved(RangeState state, byte[] encoded) -> {
                 memory.onUsed(state, commits);
@@ -140,7 +143,9 @@ final class Journal {
     private void write(RangeState state, byte[] encoded, Store.Batch batch) {
         unsavedSince.remove(state);
         int format = state.form == LogForm.TAGGED ? TAGGED_FORMAT : POSITIONAL_FORMAT;
-        ByteWriter row = new ByteWriter(256).writeByte(format).writeVarint(pageNumber);
+        ByteWriter row = new ByteWriter(encoded.length + ROW_HEADER_BYTES_MAX)
+                .writeByte(format)
+                .writeVarint(pageNumber);
         batch.putSystem(
                 numbered(STATES, state.shape.id()), row.writeBytes(encoded).toBytes());
         state.savedBytes = row.size();

@@ -1,7 +1,6 @@
 package io.stillframe.range.state;
 
 import io.stillframe.protocol.Key;
-import io.stillframe.protocol.StepResult;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +49,8 @@ record Receipt(
 
     private static long returnedBytes(Outcome.Written written, int extraPerValue) {
         long bytes = 0;
-        for (StepResult result : written.results()) {
-            byte[] value = result.value();
+        for (int i = 0; i < written.results().size(); i++) {
+            byte[] value = written.results().get(i).value();
             bytes += value == null ? 0 : value.length + extraPerValue;
         }
         return bytes;

@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the heap that all of a node's receipts take, and says whose must leave it: those unused for longest. */
 final class ReceiptMemory {
-    private record Use(long bytes, long commit) {}
+    private static final class Use {
+        long bytes;
+        long commit;
+    }
 
     private final long bytesMax;
     private final SequencedMap<RangeState, Use> uses = new LinkedHashMap<>();
@@ -20,22 +23,26 @@ final class ReceiptMemory {
 
     /** Notes that the journal's commit with this number has changed the state. */
     void onUsed(RangeState state, long commit) {
-        forget(state);
         long now = state.receiptBytesInMemory();
-        if (now > 0) {
-            uses.put(state, new Use(now, commit));
-            bytes += now;
+        if (now == 0) {
+            forget(state);
+            return;
         }
+        Use use = uses.computeIfAbsent(state, _ -> new Use());
+        bytes += now - use.bytes;
+        use.bytes = now;
+        use.commit = commit;
+        uses.putLast(state, use);
     }
 
     long bytesOf(RangeState state) {
         Use use = uses.get(state);
-        return use == null ? 0 : use.bytes();
+        return use == null ? 0 : use.bytes;
     }
 
     void forget(RangeState state) {
         Use use = uses.remove(state);
-        bytes -= use == null ? 0 : use.bytes();
+        bytes -= use == null ? 0 : use.bytes;
     }
 
     /** Null if there is room, or if all that may leave have been used since that commit. */
@@ -45,7 +52,7 @@ final class ReceiptMemory {
             return null;
         }
         return uses.entrySet().stream()
-                .takeWhile(use -> use.getValue().commit() <= commit)
+                .takeWhile(use -> use.getValue().commit <= commit)
                 .map(Map.Entry::getKey)
                 .filter(mayLeave)
                 .findFirst()

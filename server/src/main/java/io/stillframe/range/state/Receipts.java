@@ -40,7 +40,13 @@ final class Receipts {
             count(receipts.get(dropped++), -1);
         }
         if (dropped > receipts.size() / 2) {
-            receipts.subList(0, dropped).clear();
+            int left = receipts.size() - dropped;
+            for (int i = 0; i < left; i++) {
+                receipts.set(i, receipts.get(dropped + i));
+            }
+            while (receipts.size() > left) {
+                receipts.removeLast();
+            }
             dropped = 0;
         }
     }

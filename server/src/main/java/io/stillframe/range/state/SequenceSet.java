@@ -72,8 +72,10 @@ final class SequenceSet {
 
     /** Each bound less the one before it, as they are stored. */
     List<Long> toSteps() {
-        return IntStream.range(0, bounds.length)
-                .mapToObj(i -> i == 0 ? bounds[i] : bounds[i] - bounds[i - 1])
-                .toList();
+        return bounds.length == 0
+                ? List.of()
+                : IntStream.range(0, bounds.length)
+                        .mapToObj(i -> i == 0 ? bounds[i] : bounds[i] - bounds[i - 1])
+                        .toList();
     }
 }

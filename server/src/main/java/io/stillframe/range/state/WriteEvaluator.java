@@ -97,8 +97,8 @@ public final class WriteEvaluator {
     }
 
     private Outcome evaluate(Write write) {
-        for (Condition condition : write.conditions()) {
-            if (!holds(condition)) {
+        for (int i = 0; i < write.conditions().size(); i++) {
+            if (!holds(write.conditions().get(i))) {
                 return new Outcome.ConditionFailed(timestamp);
             }
         }
@@ -144,17 +144,14 @@ public final class WriteEvaluator {
 
     /** The keys whose stored versions the write may look at. */
     public static List<Key> keysRead(Write write) {
-        if (write.conditions().isEmpty() && write.steps().size() == 1) {
-            Step only = write.steps().getFirst();
-            return readsItsKey(only) ? List.of(only.key()) : List.of();
+        List<Key> keys = List.of();
+        for (int i = 0; i < write.conditions().size(); i++) {
+            keys = TaggedAttempts.plus(keys, write.conditions().get(i).key());
         }
-        List<Key> keys = new ArrayList<>(write.conditions().size());
-        for (Condition condition : write.conditions()) {
-            keys.add(condition.key());
-        }
-        for (Step step : write.steps()) {
+        for (int i = 0; i < write.steps().size(); i++) {
+            Step step = write.steps().get(i);
             if (readsItsKey(step)) {
-                keys.add(step.key());
+                keys = TaggedAttempts.plus(keys, step.key());
             }
         }
         return keys;
