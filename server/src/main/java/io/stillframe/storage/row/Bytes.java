@@ -6,8 +6,16 @@ import java.util.Arrays;
 public final class Bytes {
     public static final byte[] NONE = {};
 
-    private byte[] array = new byte[256];
+    private byte[] array;
     private int size;
+
+    public Bytes() {
+        this(256);
+    }
+
+    public Bytes(int expectedBytes) {
+        array = expectedBytes == 0 ? NONE : new byte[expectedBytes];
+    }
 
     /** Valid until the next call that adds to it. */
     public byte[] array() {

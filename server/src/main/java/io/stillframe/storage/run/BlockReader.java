@@ -5,7 +5,7 @@ import io.stillframe.storage.row.Row;
 
 /** Fetches neighbouring blocks of a segment in one read, and checks and expands them one at a time. */
 final class BlockReader {
-    private final Bytes own = new Bytes();
+    private final Bytes own = new Bytes(0);
     private final Bytes rows;
     private byte[] fetched = Bytes.NONE;
     private int fetchedFrom;

@@ -5,7 +5,9 @@ import static io.stillframe.runtime.Invariants.check;
 import io.stillframe.storage.row.Bytes;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,11 @@ final class ReadAhead {
     /** With the block that reaches beyond it, this is still one read from the disk. */
     private static final int WINDOW_BYTES_MAX = 112 << 10;
 
-    /** Scans take and give back about one at a time. */
-    private static final int SPARE_WINDOWS_MAX = 8;
+    /** A window ends with its scan's span, so windows have all lengths. Their arrays have only this many. */
+    private static final int ARRAY_LENGTHS = 16;
+
+    /** Spare arrays may take this share again of what is kept. */
+    private static final int SPARE_DIVISOR = 4;
 
     /** Enough for the runs of a few scans. */
     private static final int SPARE_ROWS_MAX = 64;
@@ -37,16 +42,17 @@ final class ReadAhead {
     private final long bytesMax;
     private final int windowBytes;
 
-    /** The size of the arrays that are used again, which have room for an ordinary block beyond the window. */
-    private final int arrayBytes;
+    /** The shortest array. The longest has room for an ordinary block beyond the window. */
+    private final int stepBytes;
 
-    private final Deque<byte[]> spareWindows = new ArrayDeque<>();
+    private final Map<Integer, Deque<byte[]>> sparesByLength = new HashMap<>();
     private final Deque<Bytes> spareRows = new ArrayDeque<>();
 
     /** From the least recently used. */
     private final SequencedMap<Place, Kept> kept = new LinkedHashMap<>();
 
     private long bytes;
+    private long spareBytes;
     private long period;
 
     /** Stored blocks, from this offset in their file. */
@@ -79,7 +85,7 @@ final class ReadAhead {
     ReadAhead(long bytesMax) {
         this.bytesMax = bytesMax;
         this.windowBytes = Math.clamp(bytesMax / WINDOWS_MIN, 1, WINDOW_BYTES_MAX);
-        this.arrayBytes = windowBytes + windowBytes / 8;
+        this.stepBytes = Math.ceilDiv(windowBytes + windowBytes / 8, ARRAY_LENGTHS);
     }
 
     /**
@@ -118,8 +124,12 @@ final class ReadAhead {
     /** The scan reads no more of the window, but its next page may. */
     synchronized void release(Window window) {
         check(window.holders > 0, "a window is released once by each holder");
-        if (--window.holders == 0 && window.bytes.length == arrayBytes && spareWindows.size() < SPARE_WINDOWS_MAX) {
-            spareWindows.push(window.bytes);
+        int length = window.bytes.length;
+        if (--window.holders == 0
+                && length <= ARRAY_LENGTHS * stepBytes
+                && spareBytes + length <= bytesMax / SPARE_DIVISOR) {
+            sparesByLength.computeIfAbsent(length, _ -> new ArrayDeque<>()).push(window.bytes);
+            spareBytes += length;
         }
     }
 
@@ -147,11 +157,12 @@ final class ReadAhead {
 
     /** Lets go of what nobody has used since the last call. */
     synchronized void endPeriod() {
+        sparesByLength.clear();
+        spareBytes = 0;
+        spareRows.clear();
         while (!kept.isEmpty() && kept.firstEntry().getValue().period() < period) {
             onRemoved(kept.pollFirstEntry().getValue());
         }
-        spareWindows.clear();
-        spareRows.clear();
         period++;
     }
 
@@ -183,14 +194,16 @@ final class ReadAhead {
     }
 
     private byte[] arrayFor(int length) {
-        if (length > arrayBytes || length < arrayBytes / 2) {
-            return new byte[length];
-        }
-        byte[] spare;
-        synchronized (this) {
-            spare = spareWindows.poll();
-        }
-        return spare == null ? new byte[arrayBytes] : spare;
+        int rounded = length > ARRAY_LENGTHS * stepBytes ? length : Math.ceilDiv(length, stepBytes) * stepBytes;
+        byte[] spare = takeSpare(rounded);
+        return spare == null ? new byte[rounded] : spare;
+    }
+
+    private synchronized byte @Nullable [] takeSpare(int length) {
+        Deque<byte[]> spares = sparesByLength.get(length);
+        byte[] spare = spares == null ? null : spares.poll();
+        spareBytes -= spare == null ? 0 : length;
+        return spare;
     }
 
     private synchronized void put(Place place, Object content, int contentBytes) {

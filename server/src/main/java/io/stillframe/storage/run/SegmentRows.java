@@ -24,7 +24,7 @@ final class SegmentRows extends RowSource {
     private final Cursor end;
     private final int lastPage;
     private final BlockReader reader;
-    private final Bytes loneRow = new Bytes();
+    private final Bytes loneRow = new Bytes(0);
     private @Nullable IndexPage page;
     private ReadAhead.@Nullable Window window;
     /** What a bulk scan has borrowed to expand its blocks into, until it is closed. */
