@@ -55,7 +55,7 @@ final class EntryApplier {
     private final LongPredicate diskRoom;
     private final Function<Key, Version> latest = this::latest;
     private final Consumer<Version> put = this::put;
-    private final TransactionApplier transactions;
+    private @Nullable TransactionApplier transactions;
     private RunningHash effects;
     private @Nullable RangeState born;
     private long timestamp;
@@ -78,7 +78,14 @@ final class EntryApplier {
         this.replies = replies;
         this.diskRoom = diskRoom;
         this.effects = new RunningHash(state.hash);
-        this.transactions = new TransactionApplier(state, journal, this::evaluate, this::tryOut, put);
+    }
+
+    /** Most tasks have one write, to a range without holds, and need none. */
+    private TransactionApplier transactions() {
+        if (transactions == null) {
+            transactions = new TransactionApplier(state, journal, this::evaluate, this::tryOut, put);
+        }
+        return transactions;
     }
 
     Applied run() {
@@ -275,7 +282,7 @@ final class EntryApplier {
                 Response refusal = refusalOf(prepare.write());
                 yield refusal != null
                         ? new WriteOutcome.Answer(refusal)
-                        : transactions.prepare(prepare, effects, replies);
+                        : transactions().prepare(prepare, effects, replies);
             }
             case LogCommand.Resolve _, LogCommand.Raise _, LogCommand.Forget _ -> {
                 TransactionApplier.settle(state.openHolds(), command, put);
@@ -303,7 +310,7 @@ final class EntryApplier {
         if (refusal != null) {
             return new WriteOutcome.Answer(refusal);
         }
-        return transactions.holdSpan(hold, part, effects) ? done() : new WriteOutcome.Held();
+        return transactions().holdSpan(hold, part, effects) ? done() : new WriteOutcome.Held();
     }
 
     /** The fence stops new prepares at once. Its job hears of it only once the old ones have ended, and asks again until then. */
@@ -327,8 +334,12 @@ final class EntryApplier {
             return new WriteOutcome.Answer(refusal);
         } else if (decide != null && timestamp >= decide.validBefore()) {
             return VOTE_OUTDATED;
+        } else if (decide != null) {
+            outcome = transactions().decide(decide);
         } else {
-            outcome = decide == null ? transactions.write(null, attempt.write()) : transactions.decide(decide);
+            outcome = state.holds == null
+                    ? evaluate(attempt.write(), put)
+                    : transactions().write(null, attempt.write());
         }
         if (outcome == null) {
             return new WriteOutcome.Held();

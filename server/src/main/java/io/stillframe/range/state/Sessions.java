@@ -5,10 +5,12 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +188,8 @@ final class Sessions {
     }
 
     Collection<Session> byId() {
-        return new TreeMap<>(sessions).values();
+        List<Session> sorted = new ArrayList<>(sessions.values());
+        sorted.sort(Comparator.comparingLong(session -> session.id));
+        return sorted;
     }
 }
