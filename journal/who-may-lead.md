@@ -59,14 +59,17 @@ Other work shared the machine, so a second without any fault reached 106 ms now 
 | Its zone is 70 ms away | 157 ms for puts | 3.1 | 19; 21 | 34 |
 
 The figures of 0.7.1 are from an earlier study on other cores. None of these had an error. The third run was so crowded that p99 passed a second with no fault. Its unreachable node cost 9 errors, whose kind was not recorded,
-and that and its far zone are left out above.
+and that and its far zone are left out above. In a fourth, p99 was 10 s before the first fault, and thousands of requests failed. The machine was overloaded then, but the cause was not traced.
 
 ## What went wrong on the way
 
 - **A threshold singled a node out.** In one seed of the first 400, all links had gaps of about 100 ms, the least that counts as a pause. One node's happened to be over, and its peers' under. Peers now report gaps from 70 ms.
 - **A pause came back once more.** After a flapping node had resigned, one later half second had a p99 of 230 ms. We took that for clients' routes to cold ranges, which were mended in bulk only after a late answer.
   Sixteen redirects in a second now do that too (`Successors`), and the spike was not seen again. The cause was not traced.
-- **Noise hid a flapping node** until its third pause, in the crowded run. Its figure left its first pause out, while its peers' counted every small gap. The first now counts in that comparison.
+- **Noise hid a flapping node** until its third pause, in the crowded run. Its figure left its first pause out, while its peers' counted every small gap. Counting the first in that comparison brought the failure above back, in two seeds of about 500. Pauses of 300 ms now count twice on every node instead. Neither change has been timed on real nodes,
+  and one of the two seeds still named one node while all were late.
+- **Overload passed for distance.** In the fourth run, heartbeats queued for 40 ms on one node after another, and each was let off early because the next seemed far. That symptom now serves its whole probation,
+  and a peer that is out for it does not count as better off. One node of an overloaded three can still be called far, and that has not been run again.
 - **Probations piled up.** A lossy link also pauses, so a later flapping link counted as a relapse, and a healed node waited over a minute. A symptom that is found while the node is out already no longer counts.
 - **A starved node seems to lose packets,** 0.6% in one run. Presumably its late acknowledgements draw TCP's probes. It was an outlier anyway, but its warning names a cause too many.
 

@@ -61,7 +61,7 @@ public final class LeadJudge {
             figures.add(figure.worst());
             // A node that is cut off from all has nobody to compare itself with.
             if (!evidence.peers().isEmpty()) {
-                Finding finding = find(symptom, figure, evidence);
+                Finding finding = find(symptom, figure.lasting(), evidence);
                 stateOf(symptom).review(finding, ruling.refusesLeases(), nowNanos);
                 suspect |= finding == Finding.SUSPECT || finding == Finding.OUTLIER;
                 if (finding == Finding.OUTLIER) {
@@ -102,8 +102,7 @@ public final class LeadJudge {
                         all.stream().mapToLong(SymptomFigure::worst).sorted().toArray()[rank]);
     }
 
-    private static Finding find(Symptom symptom, SymptomFigure own, HealthEvidence evidence) {
-        long figure = own.lasting();
+    private static Finding find(Symptom symptom, long figure, HealthEvidence evidence) {
         List<PeerHealth> peers = evidence.peers();
         if (symptom == Symptom.DISTANT && evidence.zone() == HealthEvidence.Zone.LEADS && isWholeZoneFar(evidence)) {
             return Finding.NEEDED;
@@ -113,16 +112,17 @@ public final class LeadJudge {
                     .filter(peer ->
                             !peer.refusesLeases() && !peer.reportOrBlank().suspect())
                     .count();
-            return areMost(fit, peers) ? Finding.CLEAR : Finding.NEEDED;
+            // A reluctant node takes leases whenever it is needed, and an overloaded one seems near once it has none.
+            return areMost(fit, peers) || symptom == Symptom.DISTANT ? Finding.CLEAR : Finding.NEEDED;
         }
         if (symptom == Symptom.BROKEN_LINK) {
             return Finding.OUTLIER;
         }
-        // A second pause must be enough, so the first counts here too. Peers that paused as well report theirs.
-        long compared = symptom == Symptom.PAUSES ? Math.min(own.worst(), 2 * figure) : figure;
         long farBetter = peers.stream()
                 .filter(peer -> !peer.refusesLeases())
-                .filter(peer -> OUTLIER_TIMES_WORSE * peer.reportOrBlank().figureOf(symptom) <= compared)
+                .filter(peer ->
+                        symptom != Symptom.DISTANT || peer.reportOrBlank().reluctance() != Reluctance.DISTANT)
+                .filter(peer -> OUTLIER_TIMES_WORSE * peer.reportOrBlank().figureOf(symptom) <= figure)
                 .count();
         if (figure >= symptom.limit && areMost(farBetter, peers)) {
             return Finding.OUTLIER;

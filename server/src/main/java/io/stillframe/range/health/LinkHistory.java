@@ -14,6 +14,9 @@ final class LinkHistory {
     /** Where all links have gaps of about a pause's length, chance would otherwise single one node out. */
     private static final long NEAR_PAUSE_MILLIS_MIN = 70;
 
+    /** These count twice, so that a second one stands out even among peers with a few short ones. */
+    private static final long LONG_PAUSE_MILLIS_MIN = 300;
+
     /** One pause, and the backlog after it. */
     private static final int WINDOWS_OF_A_PAUSE = 3;
 
@@ -45,8 +48,9 @@ final class LinkHistory {
         long micros = Math.max(1, roundTripNanos / 1_000);
         leastRoundTripMicros[0] = leastRoundTripMicros[0] == 0 ? micros : Math.min(leastRoundTripMicros[0], micros);
         long lateMillis = (nowNanos - answeredNanos) / 1_000_000 - USUAL_GAP_MILLIS;
-        pauseMillis[0] += lateMillis >= PAUSE_MILLIS_MIN ? lateMillis : 0;
-        nearPauseMillis[0] += lateMillis >= NEAR_PAUSE_MILLIS_MIN ? lateMillis : 0;
+        long weight = lateMillis >= LONG_PAUSE_MILLIS_MIN ? 2 * lateMillis : lateMillis;
+        pauseMillis[0] += lateMillis >= PAUSE_MILLIS_MIN ? weight : 0;
+        nearPauseMillis[0] += lateMillis >= NEAR_PAUSE_MILLIS_MIN ? weight : 0;
         answeredNanos = nowNanos;
     }
 

@@ -74,6 +74,28 @@ class LeadJudgeTest {
         }
     }
 
+    @Test
+    void overloadThatFollowsTheLeasesDoesNotPassThemRound() {
+        cluster(3);
+        SymptomFigure none = SymptomFigure.NONE;
+        for (int review = 0; review < 32; review++) {
+            for (int node = 0; node < 3; node++) {
+                SymptomFigure queue = node == review / 16 ? SymptomFigure.of(STARVED) : none;
+                List<PeerHealth> peers = evidenceOf(node, WELL).peers().stream()
+                        .map(peer -> new PeerHealth(peer.node(), false, peer.report(), queue, none, none))
+                        .toList();
+                judges.get(node)
+                        .review(
+                                new HealthEvidence(
+                                        List.of(), peers, Set.of(), Set.of(), none, none, Zone.UNSET, Set.of()),
+                                review * LeadJudge.PERIOD.toNanos());
+            }
+        }
+        assertThat(judges)
+                .extracting(judge -> judge.ruling().reluctance())
+                .containsExactly(Reluctance.DISTANT, Reluctance.NONE, Reluctance.NONE);
+    }
+
     private void cluster(int size) {
         judges = IntStream.range(0, size).mapToObj(LeadJudge::new).toList();
     }
