@@ -43,7 +43,8 @@ one part for a usual collection, and 61 for 250,000 backups.
 
 **Whose retention?** In 0.7.1 a former owner's backups stayed until somebody deleted them. With loans that leaks twice: the former owner's whole `--keep` stays, and its borrowed
 full keeps a chain of the other cluster for ever. Pruning every former owner's would let a schedule that is typed in haste after a disaster delete seven yearly fulls. So the
-owner prunes only its ancestors by the ledger, and only with a schedule that is older than its birth, which is the one under which those backups were made.
+owner prunes only its ancestors by the ledger, and only with a schedule that is older than its birth, which seemed to be the one under which those backups were made.
+[That was not enough](bugs/inherited-schedule-prunes-what-the-successor-lacks.md).
 
 ## One history
 

@@ -240,8 +240,8 @@ public final class Copier {
             }
         }
         unfit.keySet().removeAll(heldIds);
-        Set<String> predecessors =
-                retention.keepNanos() == 0 ? Set.of() : new Descent(from, owner.cluster()).predecessors();
+        Map<String, Long> forks = retention.keepNanos() == 0 ? Map.of() : new Descent(from, owner.cluster()).forks();
+        Set<String> predecessors = copy.deletions().withoutDroppedWrites(source.deletions().withoutDroppedWrites(forks, from), to).keySet();
         long sourceAsOf = CopyPlan.newestIn(from.fitFor(COPYING));
         CopyPlan plan = new CopyPlan(
                 offered,

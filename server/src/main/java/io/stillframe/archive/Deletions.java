@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
@@ -10,12 +11,15 @@ import io.stillframe.archive.format.MergeId;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Every way in which backups and their files leave a collection. The rules of {@link Archive} apply. */
@@ -27,6 +31,7 @@ public final class Deletions {
     private final DataFiles files;
     private final Holds holds;
     private final Eraser eraser;
+    private final DroppedWrites droppedWrites;
 
     /** The time up to which the last complete pass has folded, or 0. */
     private volatile long foldedBy;
@@ -46,6 +51,7 @@ public final class Deletions {
         this.files = files;
         this.holds = holds;
         this.eraser = eraser;
+        droppedWrites = new DroppedWrites(archive);
     }
 
     /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. {@code announce} is given ids before they go, and may throw to keep them. */
@@ -58,9 +64,25 @@ public final class Deletions {
         return pruner().surplus(inventory.view(Scope.ALL), retention, before);
     }
 
-    /** The former owners from whose history this cluster's comes, as its newest backup tells. */
-    public Set<String> predecessorsOf(String clusterId) {
-        return new Descent(inventory.view(archive.chainsFrom(clusterId, Long.MAX_VALUE)), clusterId).predecessors();
+    /**
+     * The former owners whose backups hold nothing but this cluster's past.
+     *
+     * @param agrees whether one that last saved this configuration would let its backups go too
+     */
+    public Set<String> predecessorsOf(String clusterId, Predicate<Configuration> agrees) {
+        View view = inventory.view(Scope.ALL);
+        Map<String, Long> forks = new Descent(view, clusterId).forks();
+        forks.keySet()
+                .removeIf(former -> !agrees.test(
+                        Objects.requireNonNullElse(view.newestConfigurationOf(former), Configuration.NONE)));
+        return withoutDroppedWrites(forks, view).keySet();
+    }
+
+    /** Those of the {@linkplain Descent#forks forks} after which this collection has no write. */
+    Map<String, Long> withoutDroppedWrites(Map<String, Long> forks, View all) {
+        return forks.entrySet().stream()
+                .filter(fork -> !droppedWrites.areIn(all, fork.getKey(), fork.getValue()))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     public Pins pins() {

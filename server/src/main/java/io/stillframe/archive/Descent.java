@@ -5,10 +5,9 @@ import io.stillframe.history.Birth;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branches;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** How a cluster's history comes from those of a collection's other clusters, by the ledgers in their newest backups. */
@@ -27,11 +26,14 @@ final class Descent {
         ancestry = ledger(clusterId, configuration).ancestry();
     }
 
-    Set<String> predecessors() {
-        return ancestry.stream()
-                .map(Branch::cluster)
-                .filter(other -> !other.equals(clusterId))
-                .collect(Collectors.toCollection(TreeSet::new));
+    /** The other clusters that this history comes from, each with its time at which this history last left it. */
+    Map<String, Long> forks() {
+        Map<String, Long> forks = new TreeMap<>();
+        for (int index = 1; index < ancestry.size(); index++) {
+            forks.putIfAbsent(ancestry.get(index).cluster(), ancestry.get(index - 1).forkedAt());
+        }
+        forks.remove(clusterId);
+        return forks;
     }
 
     /**

@@ -46,6 +46,10 @@ public record Tiers(int daily, int weekly, int monthly, int yearly) {
         return equals(NONE);
     }
 
+    public boolean keepAllThat(Tiers other) {
+        return daily >= other.daily && weekly >= other.weekly && monthly >= other.monthly && yearly >= other.yearly;
+    }
+
     /** About how old the oldest kept full gets. */
     public Duration span() {
         return inUse().stream().map(Tier::span).max(Comparator.naturalOrder()).orElse(Duration.ZERO);

@@ -109,6 +109,23 @@ class BorrowedFullTest {
     }
 
     @Test
+    void aCopyKeepsWritesThatTheSuccessorLacksEvenOnceTheSourceHasDeletedThem() {
+        long fork = owners.owner.saved;
+        String dropped = owners.incremental();
+        MemoryDestination far = new MemoryDestination();
+        copyTo(far, CopyRetention.ALL);
+        owners.borrow(owners.bear("b", fork));
+        delete(dropped);
+        owners.export();
+        owners.pass(600);
+        owners.incremental();
+
+        Archive copy = copyTo(far, new CopyRetention(50 * Owners.SECOND, Tiers.NONE));
+
+        assertThat(copy.list()).extracting(BackupSummary::id).contains(dropped);
+    }
+
+    @Test
     void damageInTheLenderIsTheBorrowersToo() {
         String lent = owners.archive.list().getFirst().id();
         String borrowed = owners.failOver("b");

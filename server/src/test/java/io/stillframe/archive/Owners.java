@@ -159,7 +159,7 @@ final class Owners {
                                 null,
                                 tiers,
                                 age -> owner.now() - age.toNanos())
-                        .after(archive.deletions().predecessorsOf(owner.id)));
+                        .after(archive.deletions().predecessorsOf(owner.id, _ -> true)));
     }
 
     private String save(String id, Kind kind, long from) {

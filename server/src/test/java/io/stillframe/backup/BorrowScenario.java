@@ -27,18 +27,23 @@ import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.cluster.KeyFiles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +59,7 @@ public final class BorrowScenario {
     /** At the lowest rate, a full then takes far longer than new writes may wait. */
     private static final int VALUE_BYTES = 1200;
 
+    private static final Pattern GAP_END = Pattern.compile(" and (\\S+) can be restored");
     private static final Duration PROMISE = Duration.ofSeconds(10);
     private static final Duration PATIENCE = Duration.ofMinutes(12);
 
@@ -62,6 +68,13 @@ public final class BorrowScenario {
     private final MemoryDestination far = new MemoryDestination();
     private final MemoryDestination share = files.withoutFaults();
     private final Map<String, Acknowledged> writes = new TreeMap<>();
+
+    /** The newest moment of each former owner whose successor was restored to an earlier one. */
+    private final Map<String, Long> abandoned = new TreeMap<>();
+
+    /** The clusters of which the operator has deleted a backup. */
+    private final Set<String> thinned = new TreeSet<>();
+
     private final boolean encrypts;
     private final boolean merges;
     private final boolean prunes;
@@ -69,9 +82,9 @@ public final class BorrowScenario {
     private TestCluster owner;
     private String ownerId;
     private @Nullable TestCluster former;
+    private long bornAt;
     private long outageEndsNanos;
     private boolean pinned;
-    private boolean deleted;
     private boolean inherited;
 
     public BorrowScenario(Simulator simulator) {
@@ -155,8 +168,12 @@ public final class BorrowScenario {
         long earlier = write();
         awaitSaved(earlier, PATIENCE);
         boolean goesBack = job == null && simulator.chance(0.3);
-        write();
+        long later = write();
         simulator.runFor(Duration.ofMillis(simulator.random().nextInt(4_000)));
+        if (goesBack) {
+            awaitSaved(later, PATIENCE);
+            abandoned.put(ownerId, later);
+        }
         owner.nodes.forEach(TestNode::cutPower);
         if (job == null) {
             job = next.call(new JobCalls.StartRestore(
@@ -178,6 +195,7 @@ public final class BorrowScenario {
         owner = next;
         ownerId = next.status().clusterId();
         writes.put(ownerId, next.acknowledged);
+        abandoned.remove(ownerId);
         takeOver(inheritance);
         return goesBack;
     }
@@ -204,7 +222,7 @@ public final class BorrowScenario {
                         ? new ScheduleCalls.ResumeSchedule(schedule().schedule(), true)
                         : new ScheduleCalls.AddSchedule(1, URI, true, options()));
         assertThat(resumed.borrowed()).as("%s", resumed).isNotNull();
-        long bornAt = resumed.lastSuccess();
+        bornAt = resumed.lastSuccess();
         owner.acknowledged
                 .stateAt(bornAt)
                 .forEach(row -> owner.acknowledged.add(new Version(row.key(), bornAt - 1, null)));
@@ -237,9 +255,10 @@ public final class BorrowScenario {
                 .toList();
         try {
             if (!others.isEmpty()) {
-                archive.deletions().delete(Set.of(simulator.pick(others).id()), 0, Runnable::run);
+                BackupSummary chosen = simulator.pick(others);
+                archive.deletions().delete(Set.of(chosen.id()), 0, Runnable::run);
                 simulator.count("deletions: done");
-                deleted = true;
+                thinned.add(chosen.clusterId());
             }
         } catch (ArchiveException refusal) {
             simulator.count(
@@ -306,6 +325,7 @@ public final class BorrowScenario {
         if (prunes
                 && inherited
                 && !pinned
+                && abandoned.isEmpty()
                 && open(files).deletions().holds(0).stream()
                         .allMatch(hold -> hold.clusterId().equals(ownerId))) {
             await(
@@ -323,10 +343,25 @@ public final class BorrowScenario {
         }
         assertThat(owner.status().warnings())
                 .noneMatch(warning -> warning.contains("differ")
-                        || (warning.contains("gap") && !deleted)
+                        || (warning.contains("gap") && !isOperatorsGap(warning))
                         || warning.contains("borrow"));
         look(files);
         assertThat(open(files).verify(null, Runnable::run).problems()).isEmpty();
+        abandoned.keySet().removeAll(thinned);
+        abandoned.forEach((clusterId, moment) -> {
+            Archive archive = open(files);
+            assertThat(contentsOf(archive, archive.chain(moment, clusterId)))
+                    .isEqualTo(writes.get(clusterId).contentsAt(moment));
+            simulator.count("dropped writes that stayed");
+        });
+    }
+
+    /** The operator deletes only backups of former owners, so no such gap ends after the present one's birth. */
+    private boolean isOperatorsGap(String warning) {
+        Matcher end = GAP_END.matcher(warning);
+        return thinned.contains(ownerId)
+                && end.find()
+                && !Instant.parse(end.group(1)).isAfter(Timestamps.toInstant(bornAt));
     }
 
     /** The newest state needs no cluster's name, and a moment of each period is exact. */

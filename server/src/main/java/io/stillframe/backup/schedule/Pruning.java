@@ -11,6 +11,7 @@ import io.stillframe.archive.Retention;
 import io.stillframe.archive.Surplus;
 import io.stillframe.archive.Tiers;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
@@ -24,7 +25,9 @@ import io.stillframe.backup.jobs.Phase;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.history.Branches;
 import io.stillframe.meta.RunningTime;
+import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -146,7 +149,7 @@ final class Pruning {
                 : Set.of();
         String clusterId = term.cluster().clusterId();
         long now = term.time();
-        long keepAsked = term.runningTime().before(lastSucceededAt(schedule), Duration.ofNanos(schedule.keepNanos()));
+        long keepAsked = new Branches(clusterId, term.leader().settings().branches()).skippingRecoveries(term.runningTime().before(lastSucceededAt(schedule), Duration.ofNanos(schedule.keepNanos())));
         long nowForHolds = term.runningTime().forExpiriesWithin(Holds.LIFETIME);
         // The next rounds, like a slow incremental, must have something to follow.
         long roundsFrom = schedule.continuous() ? store.reachOf(schedule).folded() : now;
@@ -172,7 +175,7 @@ final class Pruning {
                 long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
                 Retention retention = new Retention(
                                 clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved, tiers, ages::ago)
-                        .after(inherited ? archive.deletions().predecessorsOf(clusterId) : Set.of());
+                        .after(inherited ? archive.deletions().predecessorsOf(clusterId, saved -> keepsAsMuch(schedule, saved)) : Set.of());
                 prune(schedule, archive, retention, evidence, calledOff);
                 surplus = archive.deletions()
                         .surplus(retention, keepAsked - Math.max(SURPLUS_GRACE.toNanos(), schedule.keepNanos() / 4));
@@ -223,6 +226,16 @@ final class Pruning {
                         request(schedule.id());
                     }
                 });
+    }
+
+    /** Whether it keeps all that a former owner's schedule for the collection kept. Without one, that kept everything. */
+    private static boolean keepsAsMuch(Schedule schedule, Configuration former) {
+        return former.schedules().stream()
+                .map(saved -> Json.MAPPER.convertValue(saved, Schedule.class))
+                .anyMatch(theirs -> theirs.location().isSameCollection(schedule.location())
+                        && theirs.keepNanos() > 0
+                        && schedule.keepNanos() >= theirs.keepNanos()
+                        && schedule.policy().tiers().keepAllThat(theirs.policy().tiers()));
     }
 
     /** Ages count from then, or each new coordinator would prune more of a schedule whose runs all fail. */
