@@ -241,7 +241,9 @@ public final class Copier {
         }
         unfit.keySet().removeAll(heldIds);
         Map<String, Long> forks = retention.keepNanos() == 0 ? Map.of() : new Descent(from, owner.cluster()).forks();
-        Set<String> predecessors = copy.deletions().withoutDroppedWrites(source.deletions().withoutDroppedWrites(forks, from), to).keySet();
+        Set<String> predecessors = copy.deletions()
+                .withoutDroppedWrites(source.deletions().withoutDroppedWrites(forks, from), to)
+                .keySet();
         long sourceAsOf = CopyPlan.newestIn(from.fitFor(COPYING));
         CopyPlan plan = new CopyPlan(
                 offered,

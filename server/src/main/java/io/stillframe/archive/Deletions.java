@@ -2,8 +2,8 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.format.BackupSummary;
-import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;

@@ -30,7 +30,8 @@ final class Descent {
     Map<String, Long> forks() {
         Map<String, Long> forks = new TreeMap<>();
         for (int index = 1; index < ancestry.size(); index++) {
-            forks.putIfAbsent(ancestry.get(index).cluster(), ancestry.get(index - 1).forkedAt());
+            forks.putIfAbsent(
+                    ancestry.get(index).cluster(), ancestry.get(index - 1).forkedAt());
         }
         forks.remove(clusterId);
         return forks;

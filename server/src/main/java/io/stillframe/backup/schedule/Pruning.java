@@ -149,7 +149,9 @@ final class Pruning {
                 : Set.of();
         String clusterId = term.cluster().clusterId();
         long now = term.time();
-        long keepAsked = new Branches(clusterId, term.leader().settings().branches()).skippingRecoveries(term.runningTime().before(lastSucceededAt(schedule), Duration.ofNanos(schedule.keepNanos())));
+        long keepAsked = new Branches(clusterId, term.leader().settings().branches())
+                .skippingRecoveries(
+                        term.runningTime().before(lastSucceededAt(schedule), Duration.ofNanos(schedule.keepNanos())));
         long nowForHolds = term.runningTime().forExpiriesWithin(Holds.LIFETIME);
         // The next rounds, like a slow incremental, must have something to follow.
         long roundsFrom = schedule.continuous() ? store.reachOf(schedule).folded() : now;
@@ -175,7 +177,11 @@ final class Pruning {
                 long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
                 Retention retention = new Retention(
                                 clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved, tiers, ages::ago)
-                        .after(inherited ? archive.deletions().predecessorsOf(clusterId, saved -> keepsAsMuch(schedule, saved)) : Set.of());
+                        .after(
+                                inherited
+                                        ? archive.deletions()
+                                                .predecessorsOf(clusterId, saved -> keepsAsMuch(schedule, saved))
+                                        : Set.of());
                 prune(schedule, archive, retention, evidence, calledOff);
                 surplus = archive.deletions()
                         .surplus(retention, keepAsked - Math.max(SURPLUS_GRACE.toNanos(), schedule.keepNanos() / 4));
