@@ -6,6 +6,7 @@ import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.Span;
+import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -182,6 +183,21 @@ final class Attachments implements Pause.Owner {
             close();
         }
         return next.dispatcher();
+    }
+
+    @Override
+    public FindSuccessor.Successor present() {
+        return new FindSuccessor.Successor(
+                Objects.requireNonNull(attachment.pin().clusterId()), attachment.addresses(), List.of());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isOpen(FindSuccessor.Successor cluster) {
+        RpcCaller caller = new RpcCaller(environment, loop, self, new ClusterPin(cluster.clusterId(), other -> {}));
+        return caller.askAny(cluster.addresses(), new FindSuccessor(), SILENCE).handle((reply, failure) -> {
+            caller.close();
+            return FindSuccessor.Reply.OPEN.equals(reply);
+        });
     }
 
     /** Its nodes still answer, so nothing else would make the client try the addresses at which a successor may be. */

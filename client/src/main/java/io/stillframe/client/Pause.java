@@ -27,6 +27,8 @@ final class Pause {
     /** While a switchover is cut off, each of the two clusters may name the other. */
     private static final Duration REBOUND_PAUSE = Duration.ofMillis(250);
 
+    private static final Duration LOOK_BACK_PERIOD = Duration.ofSeconds(1);
+
     /** The client, which may have an attachment to each of several clusters. */
     interface Owner {
         /** Operations that took a timestamp before this may find it refused afterwards. */
@@ -38,6 +40,12 @@ final class Pause {
         /** Starts anew with the successor, or with the same cluster if that is null. Returns null if the client may not. */
         @Nullable
         Dispatcher moveTo(@Nullable Successor successor);
+
+        /** The cluster that the client is with, as it would be named to come back to it. */
+        Successor present();
+
+        /** Whether a node of that cluster says that it is not closed. It never fails. */
+        CompletableFuture<Boolean> isOpen(Successor cluster);
 
         /** The cluster has closed, and the client has not moved. */
         void onClosed();
@@ -52,6 +60,11 @@ final class Pause {
     private @Nullable Request probe;
 
     private @Nullable Dispatcher next;
+
+    /** The cluster that the client has come from, until this one has served it. */
+    private @Nullable Successor former;
+
+    private boolean isLookingBack;
     private boolean knowsSuccessor;
     private boolean hasJustArrived;
     private long endedNanos;
@@ -100,11 +113,19 @@ final class Pause {
         ask(request);
     }
 
-    private void ask(Request request) {
+    private CompletableFuture<Response> send(Request request) {
         CompletableFuture<Response> answer = dispatcher.submit(
                 new RepeatableOperation<>(dispatcher, request, 0, Function.identity(), Operation.OnPause.FAIL));
-        Futures.withTimeout(dispatcher.loop, answer, PROBE_PATIENCE, "a probe").whenComplete((unused, failure) -> {
+        return Futures.withTimeout(dispatcher.loop, answer, PROBE_PATIENCE, "a probe").whenComplete((unused, failure) -> {
             answer.cancel(false);
+            if (failure == null || !(Futures.isTransient(failure) || Futures.codeOf(failure) == ErrorCode.RESTORING)) {
+                former = null;
+            }
+        });
+    }
+
+    private void ask(Request request) {
+        send(request).whenComplete((unused, failure) -> {
             if (FailureKind.CLUSTER_PAUSED.matches(failure)) {
                 lookAhead(request.routingKey());
                 askLater(request);
@@ -116,9 +137,29 @@ final class Pause {
                         hasJustArrived ? REBOUND_PAUSE : Duration.ZERO, () -> findSuccessor(request, closed));
             } else {
                 resume();
+                lookBackLater(request);
             }
             hasJustArrived = false;
         });
+    }
+
+    /** A client leaves before the standby has opened. If that never happens, the operator opens the former cluster again. */
+    private void lookBackLater(Request request) {
+        if (former == null || next != null || isLookingBack || dispatcher.isClosed()) {
+            return;
+        }
+        isLookingBack = true;
+        Futures.delay(dispatcher.loop, LOOK_BACK_PERIOD)
+                .thenCompose(unused -> send(request))
+                .handle((unused, failure) -> former)
+                .thenCompose(left -> left == null ? CompletableFuture.completedFuture(false) : owner.isOpen(left))
+                .thenAccept(isOpen -> {
+                    isLookingBack = false;
+                    boolean mayLeave = former != null && next == null && probe == null && !dispatcher.isClosed();
+                    if (!(isOpen && mayLeave && move(former, request))) {
+                        lookBackLater(request);
+                    }
+                });
     }
 
     private void askLater(Request request) {
@@ -161,11 +202,13 @@ final class Pause {
     }
 
     private boolean move(@Nullable Successor successor, Request request) {
+        Successor left = successor == null ? null : owner.present();
         Dispatcher moved = owner.moveTo(successor);
         if (moved == null) {
             return false;
         }
         next = moved;
+        moved.pause.former = left;
         moved.pause.hasJustArrived = true;
         moved.pause.begin(request);
         dispatcher.atOnce(() -> dispatcher.outstanding().forEach(operation -> {
