@@ -116,12 +116,14 @@ final class Pause {
     private CompletableFuture<Response> send(Request request) {
         CompletableFuture<Response> answer = dispatcher.submit(
                 new RepeatableOperation<>(dispatcher, request, 0, Function.identity(), Operation.OnPause.FAIL));
-        return Futures.withTimeout(dispatcher.loop, answer, PROBE_PATIENCE, "a probe").whenComplete((unused, failure) -> {
-            answer.cancel(false);
-            if (failure == null || !(Futures.isTransient(failure) || Futures.codeOf(failure) == ErrorCode.RESTORING)) {
-                former = null;
-            }
-        });
+        return Futures.withTimeout(dispatcher.loop, answer, PROBE_PATIENCE, "a probe")
+                .whenComplete((unused, failure) -> {
+                    answer.cancel(false);
+                    if (failure == null
+                            || !(Futures.isTransient(failure) || Futures.codeOf(failure) == ErrorCode.RESTORING)) {
+                        former = null;
+                    }
+                });
     }
 
     private void ask(Request request) {

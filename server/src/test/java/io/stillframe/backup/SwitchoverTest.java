@@ -14,6 +14,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.switchover.Switchover;
 import io.stillframe.backup.switchover.Switchover.Step;
 import io.stillframe.client.AsyncClient;
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.net.Network;
 import io.stillframe.protocol.Condition;
@@ -36,6 +37,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SwitchoverTest extends ClusterFixture {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -171,6 +174,93 @@ class SwitchoverTest extends ClusterFixture {
         cluster.call(new RecoveryCalls.Reopen());
         cluster.write(List.of(key(0)), 7);
         assertThat(cluster.status().warnings()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClientThatHasLeftForAStandbyThatNeverOpensComesBack(boolean standbyIsLost) {
+        follow(true);
+        AsyncClient client = cluster.newClient(options -> options);
+        SimProcess command = desk.start();
+        start(command, cluster, standby, step -> {
+            if (step == Step.OPENING) {
+                command.kill();
+                standby.nodes.stream().filter(_ -> standbyIsLost).forEach(TestNode::cutPower);
+            }
+        });
+        pass(10);
+        assertThatThrownBy(() -> cluster.await(() -> client.increment(key(1000), 1)))
+                .matches(failure -> Futures.codeOf(failure) != ErrorCode.UNKNOWN);
+
+        cluster.call(new RecoveryCalls.Reopen());
+        pass(5);
+        cluster.await(() -> client.increment(key(1000), 1));
+        assertThat(cluster.await(() -> cluster.client.get(key(1000))).value()).isEqualTo("1".getBytes(UTF_8));
+    }
+
+    @Test
+    void aClientThatTheSuccessorHasServedStaysThereWhenTheFormerSourceIsPromotedForADrill() {
+        follow(true);
+        AsyncClient client = cluster.newClient(options -> options);
+        long job = switchOver(cluster, standby).standbyJob();
+        cluster.await(() -> client.put(key(1000), new byte[1]));
+
+        standby.nodes.forEach(TestNode::cutPower);
+        cluster.call(new JobCalls.PromoteJob(job, true));
+        pass(15);
+        assertThat(cluster.await(() -> cluster.client.get(key(0))).isLive()).isTrue();
+        assertRefused(() -> client.get(key(0)), ErrorCode.UNAVAILABLE, "");
+    }
+
+    @Test
+    void aFormerSourceTakesNeitherBackupsNorTheCollection() {
+        follow(true);
+        switchOver(cluster, standby);
+
+        long schedule = schedule(cluster).schedule();
+        assertThatThrownBy(() -> cluster.call(new ScheduleCalls.ResumeSchedule(schedule, true, true)))
+                .hasMessageContaining("is closed");
+        assertThatThrownBy(() -> FailoverFixture.takeOver(cluster)).hasMessageContaining("is closed");
+        assertThatThrownBy(cluster::startFull).hasMessageContaining("is a standby");
+    }
+
+    @Test
+    void aFormerSourceWhoseKeysACancelHasErasedOpensOnlyByARestore() {
+        follow(true);
+        long job = switchOver(cluster, standby).standbyJob();
+        cluster.ended(cluster.call(new JobCalls.CancelJob(job)));
+
+        assertThatThrownBy(() -> cluster.call(new RecoveryCalls.Reopen())).hasMessageContaining("erased");
+        assertThatThrownBy(cluster::startFull).hasMessageContaining("restore");
+        assertThat(cluster.status().warnings())
+                .anyMatch(warning -> warning.contains("erased"))
+                .noneMatch(warning -> warning.contains("reopen"));
+
+        standby.await(() -> standby.client.put(key(1000), new byte[1]));
+        var expected = standby.contents();
+        JobCalls.StartRestore again = new JobCalls.StartRestore(
+                cluster.newRequestId(),
+                URI,
+                null,
+                JobCalls.NEWEST,
+                Key.EMPTY,
+                standby.status().clusterId());
+        cluster.untilWaitingFor(cluster.call(new JobCalls.StartStandby(again)), "next backup");
+        switchOver(standby, cluster);
+        assertThat(cluster.contents()).isEqualTo(expected);
+        cluster.completed(cluster.startFull());
+    }
+
+    @Test
+    void aSettingThatAStandbyHasOnlyInheritedFollowsItsSourceAgain() {
+        cluster.set("history.retention", "5h");
+        follow(true);
+        switchOver(cluster, standby);
+        switchOver(standby, cluster);
+        cluster.set("history.retention", "9h");
+
+        switchOver(cluster, standby);
+        assertThat(standby.call(new Admin.ListSettings())).isEqualTo(cluster.call(new Admin.ListSettings()));
     }
 
     @Test

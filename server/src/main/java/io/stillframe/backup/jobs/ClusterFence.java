@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * change that it finds, and a late request of an earlier one does nothing. See journal/switchover.md.
  */
 public final class ClusterFence {
+    static final String ERASED = "this cluster is closed, and its keys were erased when its standby job was cancelled."
+            + " Run `stillframe restore URI`, with --follow to make it a standby again";
+
     private static final String KEY = "fence";
 
     /** Clients wait for the last range, and meanwhile the nodes have little else to do. */
@@ -68,7 +71,11 @@ public final class ClusterFence {
         }
     }
 
+    /** It holds while the fence's {@code reopenedAt} is the same. */
+    record Erased(long reopenedAt) {}
+
     private final Term term;
+    private final MetaTable<Erased> erased;
     private final MetaTable<Row> table;
     private final List<Supplier<CompletableFuture<?>>> beforeReopening = new ArrayList<>();
     private CompletableFuture<Void> settling = CompletableFuture.allOf();
@@ -77,6 +84,7 @@ public final class ClusterFence {
     ClusterFence(Term term) {
         this.term = term;
         table = term.leader().table("cluster-fence.1", Row.class);
+        erased = term.leader().table("erased-while-closed.1", Erased.class);
     }
 
     /** Call it once, as the term begins. */
@@ -106,6 +114,15 @@ public final class ClusterFence {
     /** When it last opened after it had been closed, or 0. */
     public long reopenedAt() {
         return row().reopenedAt();
+    }
+
+    /** Whether it is closed and has no keys, so that only a restore may open it. */
+    boolean isErased() {
+        return isClosed() && new Erased(reopenedAt()).equals(erased.get(KEY));
+    }
+
+    void noteErased(Changes changes) {
+        changes.put(erased, KEY, new Erased(reopenedAt()));
     }
 
     /** Every change raises it. */
@@ -253,24 +270,27 @@ public final class ClusterFence {
 
     /** It lifts the fence even if the row says that none stands, since a repair may have lost the row. */
     private CompletableFuture<RecoveryCalls.Reopened> reopen(JobStore store) {
-        requireNoStandby(store);
+        requireOwnKeys(store);
         String successor = closedFor();
         return CompletableFuture.allOf(
                         beforeReopening.stream().map(Supplier::get).toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> {
-                    requireNoStandby(store);
+                    requireOwnKeys(store);
                     return change(false, null, null, term.leader().changes());
                 })
                 .thenApply(_ -> new RecoveryCalls.Reopened(term.cluster().clusterId(), successor));
     }
 
-    private static void requireNoStandby(JobStore store) {
+    private void requireOwnKeys(JobStore store) {
         standbyIn(store).ifPresent(job -> {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "this cluster is a standby. To open it, run `stillframe switchover` on its source or, if that is lost, `stillframe job promote %d`"
                             .formatted(job.id()));
         });
+        if (isErased()) {
+            throw new StillframeException(ErrorCode.ERR, ERASED);
+        }
     }
 
     private static Optional<Job> standbyIn(JobStore store) {
@@ -281,8 +301,11 @@ public final class ClusterFence {
 
     private List<String> warnings(JobStore store) {
         Closed closed = row().closed();
-        return closed == null || standbyIn(store).isPresent()
-                ? List.of()
+        if (closed == null || standbyIn(store).isPresent()) {
+            return List.of();
+        }
+        return isErased()
+                ? List.of(ERASED)
                 : List.of(
                         "the cluster serves no keys: %s. To serve them here again, make sure that cluster %s does not, and run `stillframe reopen`"
                                 .formatted(closed.why(), closed.successor()));

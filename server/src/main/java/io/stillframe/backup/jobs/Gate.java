@@ -19,6 +19,14 @@ record Gate(Term term, JobStore store, Ledger ledger) {
                     ErrorCode.ERR,
                     "this cluster is paused or closed, so nobody would get those keys; see `stillframe status`");
         }
+        if (fence.isErased() && !order.restoresAllKeys()) {
+            throw new StillframeException(ErrorCode.ERR, ClusterFence.ERASED);
+        }
+        if (!order.restoresAllKeys()
+                && store.unfinished().stream().anyMatch(job -> job.order().hasRejoined())) {
+            throw new StillframeException(
+                    ErrorCode.ERR, "this cluster is a standby, and takes no other job. Check --addr");
+        }
         if (order.mode() == RestoreMode.REJOIN && !term.cluster().has(Feature.REJOINING)) {
             throw Feature.REJOINING.refusal();
         }

@@ -68,7 +68,9 @@ final class Inheritance {
         }
         source.schedules()
                 .forEach(saved -> schedules.adopt(saved, restore.order().collection()));
-        return takeSettings(source.settings(), true);
+        // A standby may follow again after the way back, and must then tell what its operator has set from what it was
+        // given.
+        return takeSettings(source.settings(), !restore.order().mode().follows());
     }
 
     void forget(Job restore, Changes changes) {

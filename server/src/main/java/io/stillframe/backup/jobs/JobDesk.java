@@ -83,6 +83,9 @@ final class JobDesk {
 
     private CompletableFuture<JobInfo> backUp(JobCalls.CreateBackup call) {
         Order order = orderFor(call);
+        if (call.takeOver()) {
+            OwnerWatch.requireServing(term);
+        }
         return call.takeOver() && !call.force() && earlier(order).isEmpty()
                 ? new OwnerWatch(term, order.collection()).requireQuiet().thenCompose(_ -> start(order))
                 : start(order);

@@ -251,6 +251,9 @@ public final class Ledger {
 
     /** Adds to the commit that ends a restore. */
     void noteEnd(Job restore, Changes changes) {
+        if (restore.order().hasRejoined() && !restore.succeeds()) {
+            clusterFence().noteErased(changes);
+        }
         if (forks.formerClusterOf(restore)
                 .filter(id -> !forks.parents().contains(id))
                 .isPresent()) {

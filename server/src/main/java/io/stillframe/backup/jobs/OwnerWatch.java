@@ -6,6 +6,7 @@ import io.stillframe.archive.OwnerSigns;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -27,6 +28,17 @@ public record OwnerWatch(Term term, Location collection) {
     private static final Duration LONGEST = Duration.ofMillis(8_500);
 
     private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A closed cluster has no new writes to save, and would end the backups of the one that has. No force changes that. */
+    public static void requireServing(Term term) {
+        FindSuccessor.Reply fence = term.leader().settings().fence();
+        if (fence != null && fence.closedBecause() != null) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "nothing was taken over, because this cluster is closed: " + fence.closedBecause()
+                            + ". Check --addr, and see `stillframe status`");
+        }
+    }
 
     /** Fails if the owner is seen to write, and also if the collection cannot be read. It changes nothing. */
     public CompletableFuture<Void> requireQuiet() {

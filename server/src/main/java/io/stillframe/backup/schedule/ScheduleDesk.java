@@ -383,6 +383,7 @@ final class ScheduleDesk {
         if (!takeOver) {
             return ask(location, work);
         }
+        OwnerWatch.requireServing(term);
         return force
                 ? change(location, work)
                 : new OwnerWatch(term, location).requireQuiet().thenCompose(_ -> change(location, work));
