@@ -27,3 +27,6 @@ errors of under 90 s after a reboot, and now draws 10 and 40 s. It passed 1,000 
 
 Five of 400 seeds of `time` failed, by a gap in its check. It excuses a lagging "now" during a probation, but looked only when the question was sent and when it was answered.
 With slow clocks, short outages now go on probation too, and a question that waited through a restart spanned a whole one. It now looks in between as well.
+
+Four of 40 seeds of `mistimed` failed too. Survivors whose clocks are slow by less than the 10 s that a repair refuses have no time service's word, so their short outage now goes on probation.
+The repair waited and named `clock accept`, as the manual says, but the simulated operator never ran it. It now does after 45 s, and leaves the clocks slow. Right clocks get no such help.

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 final class Disaster {
     private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(3);
 
+    /** For so long an operator lets the nodes try to end a probation by themselves. */
+    private static final Duration PROBATION_PATIENCE = Duration.ofSeconds(45);
+
     final List<Host> victims = new ArrayList<>();
     final List<Integer> lost = new ArrayList<>();
 
@@ -25,6 +28,8 @@ final class Disaster {
     private final Terminal terminal;
     private final List<Host> hosts;
     private boolean hasSlowClocks;
+    private boolean hasSetClocks;
+    private boolean hasAcceptedSlowClocks;
 
     Disaster(Simulator simulator, Terminal terminal, List<Host> hosts) {
         this.simulator = simulator;
@@ -64,6 +69,7 @@ final class Disaster {
         RepairRanges request = first;
         int faultsLeft = first.destroyed() ? simulator.pick(List.of(0, 1, 3)) : 0;
         long deadline = simulator.nowNanos() + REPAIR_PATIENCE.toNanos();
+        long nextHelpNanos = simulator.nowNanos() + PROBATION_PATIENCE.toNanos();
         String state = "";
         while (simulator.nowNanos() < deadline) {
             if (simulator.chance(0.3)) {
@@ -82,6 +88,9 @@ final class Disaster {
             } else if (answer.resultNow().waitSeconds() > 0) {
                 simulator.runFor(Duration.ofSeconds(answer.resultNow().waitSeconds() - 1));
                 deadline = simulator.nowNanos() + REPAIR_PATIENCE.toNanos();
+            } else if (state.contains("take up the outage") && simulator.nowNanos() > nextHelpNanos) {
+                nextHelpNanos = simulator.nowNanos() + PROBATION_PATIENCE.toNanos();
+                endProbation();
             } else if (mayLoseMore && faultsLeft > 1 && state.contains("to build") && simulator.chance(0.5)) {
                 faultsLeft = 0;
                 loseAnother();
@@ -114,11 +123,34 @@ final class Disaster {
         }
     }
 
+    /**
+     * No time service vouches for a slow clock. The operator first takes it for right, and sets it only if that does not help.
+     * Clocks that are right get no help.
+     */
+    private void endProbation() {
+        if (!hasSlowClocks || hasSetClocks) {
+            return;
+        }
+        if (hasAcceptedSlowClocks) {
+            simulator.count("probations that ended with the clocks being set");
+            setClocks();
+        } else {
+            simulator.count("slow clocks accepted");
+            hasAcceptedSlowClocks = true;
+            terminal.sendTo(simulator.pick(survivors()).address, new Admin.AcceptClocks());
+        }
+    }
+
+    private void setClocks() {
+        hasSetClocks = true;
+        survivors().forEach(host -> host.machine.setWallError(Duration.ZERO));
+    }
+
     /** Does as a refusal says. */
     private RepairRanges heed(String refusal, RepairRanges last) {
         if (hasSlowClocks && refusal.contains("Set the clocks")) {
             simulator.count("refusals: wrong clocks");
-            survivors().forEach(host -> host.machine.setWallError(Duration.ZERO));
+            setClocks();
             if (refusal.contains("clock accept")) {
                 terminal.sendTo(simulator.pick(survivors()).address, new Admin.AcceptClocks());
             }
