@@ -28,10 +28,10 @@ final class SpareCores {
     private static final Logger LOG = LoggerFactory.getLogger(SpareCores.class);
     private static final double CORES_MIN = 0.75;
 
-    /** Of the node's cores. Rests themselves free about a tenth of them, so the two are further apart than that. */
-    private static final double SHORT_BELOW_SHARE = 0.4;
+    /** Of the node's cores. Rests themselves free about a sixth of them, so the two are further apart than that. */
+    private static final double SHORT_BELOW_SHARE = 0.24;
 
-    private static final double AMPLE_ABOVE_SHARE = 0.55;
+    private static final double AMPLE_ABOVE_SHARE = 0.42;
 
     /** The weight of the last review in that share. One burst of upkeep must not begin or end the rests. */
     private static final double REVIEW_WEIGHT = 0.25;
@@ -135,7 +135,7 @@ final class SpareCores {
         ample = idleShare >= (ample ? SHORT_BELOW_SHARE : AMPLE_ABOVE_SHARE);
         if (scheduler.allowsReturn()) {
             placeBackgroundThreads(measured, idleCores, elapsed);
-            upkeep.review(waitsOfUpkeep(), elapsed, inCrowd);
+            upkeep.review(waitsOfUpkeep(), elapsed, measured && !yielding);
         }
     }
 

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Keeps the collector, flushes and RocksDB behind requests. Each works in bursts that want a whole core, and would take half
+ * Keeps the collector, flushes and RocksDB behind requests while no core is spare. Each works in bursts that want a whole core, and would take half
  * of it from a loop. But requests soon wait for them if they starve, and they hold locks, so they are only made nicer, and one
- * that has mostly waited for a core gets its share back. See journal/tail-of-0.8.0.md.
+ * that has mostly waited for a core gets its share back. With a core to spare, lowering them only lengthens the tail. See journal/tail-of-0.8.0.md.
  */
 final class Upkeep {
     private static final List<String> NAMES = List.of("ZWorker", "store-flush", "store-tidy", "rocksdb", "wal-files");
@@ -27,12 +27,12 @@ final class Upkeep {
     }
 
     /** Takes how long each thread has waited for a core since it began, by its id. */
-    void review(Map<Integer, Duration> waits, Duration sinceLastReview, boolean inCrowd) {
+    void review(Map<Integer, Duration> waits, Duration sinceLastReview, boolean noneSpare) {
         Map<Integer, Seen> now = new HashMap<>();
         waits.forEach((id, waited) -> {
             Seen before = threads.getOrDefault(id, new Seen(waited, false));
             boolean starved = waited.minus(before.waited()).compareTo(sinceLastReview.dividedBy(2)) > 0;
-            boolean lowered = inCrowd && !starved;
+            boolean lowered = noneSpare && !starved;
             if (lowered != before.lowered()) {
                 scheduler.setLowered(id, lowered);
             }

@@ -78,8 +78,11 @@ class SpareCoresTest {
     }
 
     @Test
-    void upkeepIsLoweredInACrowdUnlessItStarves() throws IOException {
+    void upkeepIsLoweredWhileNoCoreIsSpareUnlessItStarves() throws IOException {
         system.threads.put(4, new ThreadState("ZWorkerYoung#0", Duration.ZERO, false));
+        startYielding();
+        assertThat(system.lowered).isEmpty();
+
         passSecond(0, 0);
         assertThat(system.lowered).containsExactly(4);
 
@@ -97,19 +100,19 @@ class SpareCoresTest {
     }
 
     @Test
-    void coresAreAmpleFromOverHalfIdleUntilFarLess() throws IOException {
+    void coresStayAmpleUntilFarLessIsIdle() throws IOException {
         system.allowsReturn = false;
-        passSeconds(2, 0);
+        passSeconds(1.4, 0);
         assertThat(cores.areAmple()).isFalse();
 
-        passSeconds(2.6, 0);
+        passSeconds(2, 0);
         assertThat(cores.areAmple()).isTrue();
 
-        passSeconds(2, 0);
-        passSecond(1, 0);
+        passSeconds(1.4, 0);
+        passSecond(0, 0);
         assertThat(cores.areAmple()).as("after one burst").isTrue();
 
-        passSeconds(1.4, 0);
+        passSeconds(0.8, 0);
         assertThat(cores.areAmple()).isFalse();
     }
 
