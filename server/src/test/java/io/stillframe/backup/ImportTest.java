@@ -195,8 +195,13 @@ class ImportTest extends ClusterFixture {
     @Test
     void aLiveKeyAmongItsOwnRefusesIt() {
         cluster.write(List.of(key(200).next()), 1);
+        List<Version> live = cluster.contents();
+        // A lease that is changing hands sets the check back. The start is then answered first, and the job fails later.
+        cluster.set("placement.balance", "off");
+        pass(5);
 
         assertThatThrownBy(this::start).hasMessageContaining("live keys between the file's least and greatest");
+        assertThat(cluster.contents()).isEqualTo(live);
     }
 
     @Test
