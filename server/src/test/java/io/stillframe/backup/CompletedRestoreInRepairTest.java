@@ -23,9 +23,11 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import io.stillframe.rpc.FrameKind;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -56,6 +58,7 @@ class CompletedRestoreInRepairTest {
         finishAllButTheLifting();
         pass(2);
         awaitBackup();
+        assertThat(cluster.show(restore).waitingFor()).isEqualTo("its fence to be lifted");
         Stream.of(2, 3, 5, 6).forEach(id -> node(id).cutPower());
         node(1).start();
 
@@ -421,6 +424,13 @@ class CompletedRestoreInRepairTest {
         simulator
                 .network()
                 .block(coordinator.process().machine(), node(6).process().machine());
+        // The backups need its links to the followers, so those stay, and only relay nothing.
+        byte[] relayRequest = FrameKind.RELAY.start(2).writeVarint(6).toBytes();
+        simulator.network().watchFrames((connection, frame) -> {
+            if (Arrays.equals(frame, relayRequest)) {
+                connection.close();
+            }
+        });
     }
 
     private void awaitBackup() {
