@@ -17,4 +17,8 @@ spends the room that flushing and collecting need, and [nodes that did so](../fu
 `UndoingTest.alsoIfTheFollowersFillWhileItWrites` shows that stall, and is expected to fail. It first passed by luck: on 0.7.1 it failed with two seeds of ten. Its delay of 600 ms
 probably let the lease lapse, and the next leader lacked the row. With 200 ms and a steady flow of rows, 0.7.1 fails with nine.
 
+It passed by luck again once the log's timing changed, just after an append's own size began to count against a nearly full disk. That looked like a fix, and is none: these disks
+have no room at all. A trace showed that the last row arrived between the two followers' measurements, so one still took it and made a majority. The test now holds
+one row back until both have measured, and the stall is as it was.
+
 **Test.** `RestoreResourcesTest.aReplacementThatCannotFitIsRefusedButAPartThatFitsIsNot`, and `UndoingTest`.

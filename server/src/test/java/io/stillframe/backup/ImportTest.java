@@ -196,7 +196,8 @@ class ImportTest extends ClusterFixture {
     void aLiveKeyAmongItsOwnRefusesIt() {
         cluster.write(List.of(key(200).next()), 1);
         List<Version> live = cluster.contents();
-        // A lease that is changing hands sets the check back. The start is then answered first, and the job fails later.
+        // A lease that is changing hands sets the check back. The start is then answered first, and the job fails
+        // later.
         cluster.set("placement.balance", "off");
         pass(5);
 

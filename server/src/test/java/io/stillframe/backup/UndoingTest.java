@@ -28,7 +28,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,26 +61,24 @@ class UndoingTest extends ClusterFixture {
                 .ranges()
                 .getFirst()
                 .leader();
-        // So that a row is on its way as the disks fill.
+        // A row is held on its way until both followers have measured their disks, which is too short to end the lease.
         SimMachine ofLeader = cluster.nodes.stream()
                 .filter(node -> node.id() == leader)
                 .findFirst()
                 .orElseThrow()
                 .process()
                 .machine();
-        Consumer<Duration> delayRows = delay -> cluster.nodes.forEach(node ->
-                simulator.network().setExtraDelay(ofLeader, node.process().machine(), delay.toNanos()));
-        delayRows.accept(Duration.ofMillis(200));
-        cluster.nodes.stream()
-                .filter(node -> node.id() != leader)
-                .forEach(node -> node.disk.use = new DiskUse(SimDisk.FULL.totalBytes(), 1 << 20));
+        List<TestNode> followers =
+                cluster.nodes.stream().filter(node -> node.id() != leader).toList();
+        followers.forEach(
+                node -> simulator.network().block(ofLeader, node.process().machine()));
         // The job's own rows may come from a follower, which stops loading as its disk fills.
         List<Version> rows = List.of(new Version(TestCluster.key(0), 0, new byte[40_000]));
-        for (int i = 0; i < 100; i++) {
-            cluster.client.send(new Request.Load(FenceToken.ofRound(job.job(), 0), rows));
-            simulator.runFor(Duration.ofMillis(50));
-        }
-        delayRows.accept(Duration.ZERO);
+        cluster.client.send(new Request.Load(FenceToken.ofRound(job.job(), 0), rows));
+        simulator.runFor(Duration.ofMillis(50));
+        followers.forEach(node -> node.disk.use = new DiskUse(SimDisk.FULL.totalBytes(), 1 << 20));
+        simulator.runFor(Duration.ofMillis(550));
+        simulator.network().heal();
 
         cluster.call(new JobCalls.CancelJob(job.job()));
         pass(90);
