@@ -72,3 +72,10 @@ the command took 10.2 s. A write after it was saved at 13.0 s. Outside the watch
 one reading of the log, and leaves the ordinary publisher for a lost race. Each look at the owner reads the log once and not three times. The command then took 7.9 s, of which 1.4 s went to starting it. Earlier writes were listed at 9.5 s, and the later one was saved at 10.9 s.
 
 With a folder, on the same crowded machine, `bench/drill local --nodes 1 --keys 200000 --rate 500 --seconds 6` took 4.7 s for the command, and saw a later write saved at 8.9 s. Both include starting commands. No run had quiet cores.
+
+Its tester repeated that with one node on each side, and logged the requests. At 45 ms, writes from before the command's end were listed at 8.7 s, and one just after it at 10.8 s. At 30 ms that was 7.3 s and 8.8 s.
+The later write waits for two rounds of 2 s, each some 40 requests in a row. About half of those list or read the log's head, mostly unchanged. That is where the rest of the time is.
+
+## Planted errors
+
+`BorrowedFullTest` caught ten of eleven. It missed a reader that ignores a rollback which was running in the lender at the fork. `BorrowedChainTest` catches that, and a repair that leaves out the borrowed rows.
