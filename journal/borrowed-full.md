@@ -58,7 +58,7 @@ an operator who did not know of the take-over could open a second cluster beside
 ## A live owner
 
 The leader reads what the owner has written, waits, and reads again. Merged fulls do not count, since a worker outlives its cluster. At first the files of any unfinished job counted, and one seed in six was refused beside a dead owner: the returning source was still exporting its own old full. That job is now also ended, since it kept the next full from starting. A busy owner writes every 3 s, and an idle one every 8 s.
-Watching 9 s always would leave no time for the first round. So the watch takes 3.5 s, and for an idle owner until 9 s after its last round, but at most 8.5 s.
+Watching 9 s always would leave no time for the first round. So the watch takes 3.5 s, and for an idle owner until 9 s after its last round, but at most 8.5 s. An owner that [only exports](bugs/take-over-overlooks-a-slow-export.md) gets 8.5 s too.
 
 The simulator's ninth seed still missed the ten seconds: the long watch, and then a write just after the first round. For three seconds after a borrowed full, rounds now come each second.
 One seed in 400 then missed them again. At an `export.rate` of 1 KiB, one value of the real full put the rate in debt for over a second, and the round waited. So the real full

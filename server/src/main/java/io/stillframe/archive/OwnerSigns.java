@@ -19,8 +19,9 @@ import java.util.function.BiPredicate;
  * @param written names of backups and files
  * @param lastRound the time of its newest round, or 0
  * @param lastChange that of the newest of its shortest rounds that has any version, or 0
+ * @param exports the ids of its recent jobs that have begun to write, and are not listed
  */
-public record OwnerSigns(String owner, Set<String> written, long lastRound, long lastChange) {
+public record OwnerSigns(String owner, Set<String> written, long lastRound, long lastChange, List<String> exports) {
     /** A schedule runs a full, an incremental and two rounds at once. */
     private static final int UNFINISHED_MAX = 8;
 
@@ -54,11 +55,20 @@ public record OwnerSigns(String owner, Set<String> written, long lastRound, long
                 .mapToLong(BackupSummary::asOf)
                 .max()
                 .orElse(0);
+        List<String> exports = unfinished.stream()
+                .filter(id -> isJobOf.test(id, identity.cluster())
+                        && !Layout.startedBefore(id, now - Coverage.RECENT_NANOS))
+                .toList();
         return Optional.of(new OwnerSigns(
                 identity.owner(),
                 written,
                 rounds.isEmpty() ? 0 : rounds.getLast().asOf(),
-                lastChange));
+                lastChange,
+                exports));
+    }
+
+    public boolean hasExportFrom(long time) {
+        return exports.stream().anyMatch(id -> !Layout.startedBefore(id, time));
     }
 
     public boolean showsWorkSince(OwnerSigns earlier) {

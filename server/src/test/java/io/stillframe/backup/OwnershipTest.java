@@ -66,6 +66,8 @@ class OwnershipTest extends ClusterFixture {
     void anOwnerThatIsAtWorkKeepsItsCollectionUntilItDies(String state) {
         TestCluster other = anotherCluster("b", 1);
         if (state.equals("exporting")) {
+            // Enough to outlast three watches.
+            cluster.load(100, 2_000);
             cluster.splitEvery(100, 4);
             startSlowFull();
         } else {
@@ -87,6 +89,18 @@ class OwnershipTest extends ClusterFixture {
         cluster.nodes.forEach(TestNode::cutPower);
         other.call(schedule);
         assertThat(archive.ownership().successorOf(other.status().clusterId())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void aSlowExportIsSeenWheneverTheWatchBegins(int secondsIntoIt) {
+        TestCluster other = anotherCluster("b", 1);
+        cluster.splitEvery(100, 4);
+        startSlowFull();
+        pass(secondsIntoIt);
+        Call<?> backup = new JobCalls.CreateBackup(7, URI, null, false, NEWEST, false, true, Pace.USUAL, false);
+
+        assertThatThrownBy(() -> other.call(backup)).hasMessageContaining("--force");
     }
 
     @Test

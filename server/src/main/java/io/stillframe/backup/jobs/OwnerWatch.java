@@ -24,7 +24,7 @@ public record OwnerWatch(Term term, Location collection) {
     /** This counts from the last round, so little is left of it after a real failover. */
     private static final Duration IF_IDLE = Duration.ofSeconds(9);
 
-    /** It has one of an idle cluster's rounds, whatever the clocks show. */
+    /** It has one of an idle cluster's rounds, whatever the clocks show, and one of a slow export's files. */
     private static final Duration LONGEST = Duration.ofMillis(8_500);
 
     private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(10);
@@ -67,6 +67,10 @@ public record OwnerWatch(Term term, Location collection) {
     }
 
     private Duration timeFor(OwnerSigns signs) {
+        // Where no rounds run beside an export, its files are the only sign, and they may be over four seconds apart.
+        if (signs.hasExportFrom(signs.lastRound() + IF_IDLE.toNanos())) {
+            return LONGEST;
+        }
         boolean isIdle = signs.lastRound() - signs.lastChange() >= IDLE_AFTER.toNanos();
         long leftNanos = isIdle ? signs.lastRound() + IF_IDLE.toNanos() - term.time() : 0;
         return Duration.ofNanos(Math.clamp(leftNanos, USUAL.toNanos(), LONGEST.toNanos()));
