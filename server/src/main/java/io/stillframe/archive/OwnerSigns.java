@@ -56,8 +56,8 @@ public record OwnerSigns(String owner, Set<String> written, long lastRound, long
                 .max()
                 .orElse(0);
         List<String> exports = unfinished.stream()
-                .filter(id -> isJobOf.test(id, identity.cluster())
-                        && !Layout.startedBefore(id, now - Coverage.RECENT_NANOS))
+                .filter(id ->
+                        isJobOf.test(id, identity.cluster()) && !Layout.startedBefore(id, now - Coverage.RECENT_NANOS))
                 .toList();
         return Optional.of(new OwnerSigns(
                 identity.owner(),

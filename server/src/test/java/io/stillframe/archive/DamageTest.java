@@ -11,6 +11,7 @@ import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.Digests;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
 import io.stillframe.mvcc.Cursor;
@@ -123,7 +124,7 @@ class DamageTest {
     @Test
     void aManifestOfALaterFormatAsksForAnUpgrade() {
         backUp(false);
-        rewriteManifest(json -> json.replace("\"format\":3", "\"format\":4"));
+        rewriteManifest(json -> json.replace("\"format\":3", "\"format\":" + (Manifest.FORMAT_BORROWED + 1)));
 
         assertThatThrownBy(() -> new Archive(destination, null).list()).hasMessageContaining("newer Stillframe");
         assertThat(new Archive(destination, null).verify(null, Runnable::run).problems())

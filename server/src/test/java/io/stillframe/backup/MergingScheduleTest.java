@@ -373,7 +373,16 @@ class MergingScheduleTest extends ClusterFixture {
         cluster.call(new JobCalls.PauseJob(job.job()));
 
         heir.completed(heir.call(new JobCalls.CreateBackup(
-                heir.newRequestId(), TestCluster.URI, null, false, JobCalls.NEWEST, true, true, Pace.USUAL, false)));
+                heir.newRequestId(),
+                TestCluster.URI,
+                null,
+                false,
+                JobCalls.NEWEST,
+                true,
+                true,
+                Pace.USUAL,
+                false,
+                true)));
         cluster.call(new JobCalls.ResumeJob(job.job()));
 
         assertThat(cluster.ended(job).error()).contains("another cluster");

@@ -10,7 +10,9 @@ import io.stillframe.range.Ranges;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,10 @@ import org.junit.jupiter.api.Test;
 /** No range, and no timeline, comes to depend on one zone. {@code SpreadTest} has the planner's side of this. */
 class ZonesTest {
     private final List<String> zones = new ArrayList<>();
+
+    /** A node that is starting does not know its id until it has read its disk. */
+    private final Map<Integer, String> zonesById = new HashMap<>();
+
     private TestCluster cluster = new TestCluster();
 
     @Test
@@ -105,7 +111,7 @@ class ZonesTest {
                         .getLast()
                         .members()
                         .stream()
-                        .map(id -> zones.get(cluster.nodes.indexOf(cluster.withId(id))))
+                        .map(this::zoneOf)
                         .toList();
 
         assertThat(used).hasSize(7).allMatch(zone -> Collections.frequency(used, zone) <= 3);
@@ -143,11 +149,11 @@ class ZonesTest {
     }
 
     private boolean isInThreeZones(List<Integer> voters) {
-        return voters.stream()
-                        .map(id -> zones.get(cluster.nodes.indexOf(cluster.withId(id))))
-                        .distinct()
-                        .count()
-                == 3;
+        return voters.stream().map(this::zoneOf).distinct().count() == 3;
+    }
+
+    private String zoneOf(int id) {
+        return zonesById.computeIfAbsent(id, _ -> zones.get(cluster.nodes.indexOf(cluster.withId(id))));
     }
 
     private List<List<Integer>> voters() {

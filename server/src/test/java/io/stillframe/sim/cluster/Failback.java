@@ -58,7 +58,8 @@ final class Failback {
         write(former);
         write(successor);
         ScanPage before = former.terminal().scanUnlessClosed().orElseThrow();
-        if (simulator.chance(0.7)) {
+        // Always in odd seeds, so that even a run of two seeds sees a source stop.
+        if (simulator.chance(0.7) || simulator.seed % 2 == 1) {
             declare();
         }
         boolean scheduled = resumeSchedule();
