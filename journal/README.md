@@ -48,6 +48,10 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Backups beside a restore](backups-beside-restores.md) | What a backup holds of a restore that is under way |
 | [Recovering without corrupting](disaster-recovery.md) | Keeping clients out of an empty cluster |
 | [A standby, and rolling a prefix back](standby.md) | Following a collection, promotion and `--replace` |
+| [The borrowed full](borrowed-full.md) | Backups within seconds of a failover, one history across owners, and the watch for a live owner |
+| [Switchover](switchover.md) | Moving to a standby with every write, and back |
+| [A former source becomes a standby](rejoin.md) | Rejoining without a full copy |
+| [A source stops for its successor](own-stop.md) | What stops a former source, and what must not |
 | [The disaster drill on separate machines](disaster-drill.md) | Losing a whole cluster under load |
 | [Bringing back only the spans that lost their majority](lost-majorities.md) | What a design had to settle |
 | [Repairing ranges that lost their majority](range-repair.md) | New ranges from survivors and backups |
@@ -97,6 +101,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Stamps that a majority has heard](heard-stamps.md) | Why a write asks the time first, and what stamping ahead cost |
 | [Ages in running time](running-time.md) | Leaving outages and jumps out of every age that destroys something |
 | [An outage on probation](outage-on-probation.md) | Serving while only wall clocks tell how long the cluster was off |
+| [One trip to the disk for a batch](one-trip-for-a-batch.md) | Direct writes, and a second copy in place of a second sync |
+| [One judge of who may lead](who-may-lead.md) | Lossy, late, pausing, starved and far nodes |
 | [A replica has one state, and a hold has an owner](replica-state.md) | What stops a replica applying, and which invariants are checked |
 
 ## Storage
@@ -143,6 +149,11 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Requests of very many keys](large-requests.md) | Keeping one huge request from stalling the rest |
 | [The tail of write latency at high load](write-tail.md) | Where the slowest writes wait |
 | [Background work on spare cores](spare-cores.md) | Which threads get a core first on a busy machine |
+| [The tail of 0.8.0](tail-of-0.8.0.md) | Priorities, rests and the stall after a load, beside 0.6.0 |
+| [What a get costs](cost-of-a-get.md) | One wait for a line of gets, and a get that keeps what it read |
+| [The garbage of a write and of an export](garbage-of-writes.md) | Buffers that are used again, and what is left |
+| [Saying what the slowest requests waited for](why-slow.md) | Tracing every request, and judging the backups' share |
+| [Reaching a leader through another node](relays.md) | Relayed connections, and how they report a node |
 | [Several range loops](several-loops.md) | Strands for plain writes, and barriers for all else |
 | [Waking less often](waking-less.md) | Trading a little latency for CPU under many connections |
 | [Pacing a leader's sends, and the garbage collector](pacing-and-collector.md) | How long to batch, and why ZGC |
@@ -154,6 +165,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [One order for all reads and writes](one-order.md) | Marks of writes in flight, and multi-gets in one round |
 | [Deadlines for writes](write-deadlines.md) | Redis commands that come late or twice |
 | [Transactions across ranges](transactions.md) | Two-phase commit in which the hottest range decides |
+| [Hot accounts](hot-accounts.md) | A client's order without a round trip for each debit, and low balances under many clients |
 | [Keys that expire](expiry.md) | Deadlines that each reader judges at its own timestamp |
 | [Named users and the audit log](named-users.md) | One check for both ports, and hiding the bounds of ranges |
 | [The cost of a write](cost-of-a-write.md) | Admission by heap and disk |
@@ -181,6 +193,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Version 0.7.0 on separate machines](separate-machines.md) | Frozen zones, restores as nodes are added, and real size |
 | [What the fixes of 0.7.1 cost](cost-of-0.7.1.md) | The fixes, timed against 0.7.0 |
 | [Where the main job's time goes](where-the-time-goes.md) | A backup and a restore on sixty machines, beside their limits |
+| [Comparing builds at real size](comparing-builds.md) | Loading at once, measuring in turn, and probes of the host |
 
 ## Testing and tools
 

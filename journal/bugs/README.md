@@ -90,6 +90,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A restore from an idle cluster's backups lost its round, and failed](a-restore-loses-its-empty-round.md)
 - [A restore failed under its hold, once its first round was folded and pruned](held-restore-fails-when-its-first-round-is-folded-and-pruned.md)
 - [A standby that could still go back ran its source's tiers](an-unfinalized-standby-ran-inherited-tiers.md)
+- [A client stayed with a standby that never opened](client-stays-with-a-standby-that-never-opened.md)
+- [A former source lacked a fresh standby's guards](former-source-is-no-fresh-standby.md)
 
 ## Schedules and continuous backup
 
@@ -133,6 +135,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A tier kept only a damaged full, and deleted the sound ones](a-tier-keeps-only-a-damaged-full.md)
 - [A new schedule claimed a backup that it could not follow](a-new-schedule-claims-a-backup-that-it-cannot-follow.md)
 - [`backup copy --keep 6m` would have pruned a copy to six minutes](a-copy-is-pruned-to-six-minutes.md)
+- [A schedule that came with a restore deleted backups that nothing replaced](inherited-schedule-prunes-what-the-successor-lacks.md)
 
 ## Backups and collections
 
@@ -192,10 +195,11 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A second backup during an unmount failed the waiting one](second-backup-during-an-unmount-kills-the-waiting-one.md)
 - [One stray folder in an expired backup stopped all pruning](stray-folder-stops-pruning.md)
 - [A whole backup was deleted as data without a manifest](whole-backup-is-deleted-as-data-without-a-manifest.md)
+- [A take-over overlooked an owner that was exporting slowly](take-over-overlooks-a-slow-export.md)
 
 ## Certificates and permissions
 
-- **Open:** [A cluster's first user waits at a node that misses the metadata leader](first-user-waits-at-a-node-that-misses-the-leader.md)
+- [A cluster's first user waits at a node that misses the metadata leader](first-user-waits-at-a-node-that-misses-the-leader.md)
 - [A named user's refused reverse scans made permitted calls fail with `TOOLARGE`](refused-reverse-scan-breaks-now.md)
 - [A former metadata leader answers after a hidden pause](former-metadata-leader-answers-after-a-hidden-pause.md)
 - [The audit log misses changes after a crash](audit-log-misses-changes-after-a-crash.md)
@@ -231,6 +235,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A feed made its connection's commands wait for the export throttle](feed-holds-up-its-connection.md)
 - [Three cut transactions passed the guard](cut-transactions-that-passed-the-guard.md)
 - [An `EXEC` that waited for its own node passed for a cut](a-held-exec-passes-for-a-cut.md)
+- [The write metrics missed waits in the Redis gateway](metrics-miss-waits-in-the-redis-gateway.md)
 
 ## Watches and the order of reads
 
@@ -277,6 +282,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A write still landed after `UNKNOWN` if its connection had been slow to open](write-lands-after-unknown-when-the-greeting-was-slow.md)
 - [A write that returned too much was retried until its timeout after a failover](write-that-returns-too-much-hangs-in-a-failover.md)
 - [The YCSB binding stored empty fields when an insert was retried](ycsb-retried-insert-stores-empty-fields.md)
+- [A closed cluster's look-up passed for a receipt](closed-look-up-passes-for-a-receipt.md)
 
 ## Cluster time
 
@@ -389,7 +395,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [One cut link keeps a dead node's replica from being rebuilt](cut-link-holds-up-a-repair.md)
 - **Open:** [A frozen zone gave long stalls, and refusals at the healthy nodes](frozen-zone-stalls-and-refuses-at-healthy-nodes.md)
 - **Open:** [A node that loses only large packets keeps its leases](node-that-loses-large-packets.md)
-- **Open:** [One cut link gave errors to the clients of two nodes](one-cut-link-fails-two-nodes-clients.md)
+- [One cut link gave errors to the clients of two nodes](one-cut-link-fails-two-nodes-clients.md)
 - **Open:** [A replica behind a slow link keeps its range from merging](slow-replica-keeps-its-range-from-merging.md)
 - [A short stop put two replicas in one zone](a-short-stop-puts-two-replicas-in-one-zone.md)
 - [With a factor of five on three nodes, a replaced id stayed a voter](dead-voters-kept-under-factor-five.md)
@@ -403,6 +409,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A large reply never arrived over a slow link](slow-link-never-gets-a-large-reply.md)
 - [Receipts filled the heap, and again at every start](splitting-after-a-load-stops-the-cluster.md)
 - [A metadata leader that had been frozen called the cluster whole on old news](woken-metadata-leader-calls-the-cluster-whole.md)
+- [A lease could not be moved to a far node](lease-cannot-move-to-a-far-node.md)
 
 ## Memory, connections and overload
 
@@ -469,6 +476,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A cancelled rollback ran after a repair](cancelled-rollback-runs-after-a-repair.md)
 - [Backups restored half an import after a repair](backups-restore-half-an-import-after-a-repair.md)
 - [`EXEC` committed, and a scan went on, across a repair](reads-and-watches-cross-a-repair.md)
+- [A repair waited for cluster time for ever, on nodes without leases](repair-waits-for-company.md)
+- [`EXEC` committed across a repair that was run a second time](repeated-repair-makes-no-branch.md)
+- [`status` offered a repair that can lose writes, where `node lost` was enough](status-offers-a-repair-before-node-lost.md)
 
 ## Change feeds and breaks in history
 
@@ -494,6 +504,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A cancelled rollback left versions that no feed showed](cancelled-rollback-changes-versions-that-no-feed-shows.md)
 - [A former cluster's timestamp passed for this cluster's](timestamp-of-another-history-passes.md)
 - [A feed went on from a cursor that lost nodes had given after the repair](feed-goes-on-from-a-lost-nodes-cursor.md)
+- [The `free` scenario asked a feed to be faster than `export.rate`](free-scenario-outruns-a-feeds-rate.md)
 
 ## Imports
 
@@ -639,3 +650,4 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A rollback was refused beside an unrelated dead node](rollback-is-refused-beside-an-unrelated-dead-node.md)
 - [A leader waits for a voter that it has removed](leader-waits-for-a-voter-that-it-has-removed.md)
 - [Windows line ends cut the options in the environment file](windows-line-ends-cut-the-nodes-options.md)
+- [A part of two ranges overflowed a range loop's stack](a-part-of-two-ranges-overflows-the-stack.md)

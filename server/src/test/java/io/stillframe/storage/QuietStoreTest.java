@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store leaves its files alone at the times at which it promises to. */
 class QuietStoreTest {
@@ -28,6 +30,31 @@ class QuietStoreTest {
 
             assertThat(test.folder().reads()).isZero();
             assertThat(test.store.latest(key(3)).isLive()).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unusedFilesGoAFewAtATimeUnlessRoomIsShort(boolean isShort) {
+        try (TestStore test = new TestStore(TestStore.Kind.MEMORY)) {
+            SplittableRandom random = new SplittableRandom(1);
+            for (int number = 1; number <= 4; number++) {
+                byte[] value = new byte[3 << 20];
+                random.nextBytes(value);
+                test.put(new Version(key(number), number, value));
+                test.store.flush();
+            }
+            Store.Batch batch = test.store.batch();
+            batch.clear(Span.ALL);
+            batch.commit();
+            test.store.flush();
+            test.store.setDiskSpace(1L << 30, isShort);
+
+            test.runtime.runFor(Duration.ofMillis(3_100));
+            assertThat(test.folder().list()).hasSize(isShort ? 0 : 2);
+
+            test.runtime.runFor(Duration.ofMillis(200));
+            assertThat(test.folder().list()).isEmpty();
         }
     }
 

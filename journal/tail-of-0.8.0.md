@@ -1,0 +1,79 @@
+# The tail of 0.8.0
+
+## The problem
+
+The main number, write p99 beside the first full on cold data, had gone from 8 to 11 ms in 0.6.0 to 19 to 34 in 0.7.1. A trace of 0.7.1 blamed bursts of upkeep, a loop that spun
+on a background thread, a log batch of six trips, and a get that read only after its confirmation. The goal is half of 0.6.0's figure. **It is not met.**
+
+## Method
+
+Three nodes of four cores, with 1 GiB heaps and 2 GB limits, held 24 million keys and served 57,600 payments operations a second beside fulls. That is a third of the real size, and only for trials.
+One cluster changed its settings every five seconds, in shuffled order, on a VM of 32 cores that ran nothing else. The switches and the runner are in `e0e9a585`, `a48badff` and `65bc49bd`.
+Cells list each window's write p99 in ms. **Only rows of one table compare,** and a gain of under a quarter is unproven. CPU is µs an operation, over all threads.
+
+These hosts are slower than the one that gave 0.6.0 its 8 to 11 ms: the nodes were two thirds busy. A VM whose other cores were full lost up to 23% to its host, and gave a p99 of hundreds of ms. Nothing could be timed there.
+
+## Where it stood
+
+With [one sync for a batch](one-trip-for-a-batch.md), queues that never spin, and reads during the confirmation:
+
+| Later fulls | Windows | Median write | CPU | Network | Range loop | Lookups | Writer |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 0.6.0 | 8.5, 7.6, 10.7, 6.8, 7.8, 7.3, 6.7, 10.8 | 4.0 | 117 | 33 | 16 | 25 | 8 |
+| 0.8.0, three runs | 14, 17, 12, 15; 18, 23, 20, 13; 34, 17, 24, 18 | 6.0 to 7.1 | 138 to 150 | 39 | 28 | 27 | 10 |
+
+A write's mean stages were 0.5 ms to arrive, 0.9 to hear the time, 2.3 for the leader's sync, 0.8 more for a follower's, 0.6 to apply, and 0.9 in the rest. 0.6.0 has no second of those, and synced in 1.6.
+The slowest 1% were slow in every stage, by about twice. So **the tail here is the body, stretched by how busy the cores are,** and not a few stalls. The range loop's extra 12 µs are mostly questions and answers.
+That led to the work on [gets](cost-of-a-get.md) and [garbage](garbage-of-writes.md).
+
+## Each change by itself
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Read while confirming | Median get 3.2 ms, write 8.2 | 2.2, 7.8. p99 alike | Yes |
+| Queues that never spin | | Not timed. The spins were 22 in 18 minutes | Yes |
+| The log's writer at nice -10 | 14, 12, 12, 11, 13 | 14, 11, 11, 11, 11 | Yes, for its [own measurement](one-trip-for-a-batch.md#the-tail) |
+| Upkeep at nice 10, a third of the cores idle | 14, 11, 11, 11, 11; get p99 5.3 | 14, 12, 14, 15, 12; 6.3 | No |
+| The same, a fifth idle | 25, 19, 26, 24 | 20, 15, 17, 22 | Yes |
+| Upkeep in the idle class | 19, 16, 18, 21 | 16, 18, 24, 13 | No |
+| All serving threads real-time | 19, 16, 18, 21 | 16, 13, 15, 14; CPU +10% | No |
+| Ask only one follower | 14, 17, 12, 15 | 12, 17, 12, 11; CPU -2 | No |
+| The range loop never rests, and asks every 0.4 ms | 14, 17, 12, 15; median 6.0 | 15, 12, 14, 17; 4.5; CPU +19 | No |
+| G1 with huge pages, in a run of its own | | 27, 28, 18, 22, and three pauses a second of over 2 ms | No |
+| Compact headers, or huge pages for code and `malloc`, on one node of three | | No less CPU than the others | No |
+
+- **Lowering upkeep was expected to be the largest gain.** It helps only on a full node. With a core to spare it lengthened the gets' tail in both pairs, probably since a flush holds the cache's locks. So `Upkeep` acts only while no core is spare.
+- Real-time threads gave the best p99, since Linux moves them to a free core at once. But a loop that is behind then starves the kernel's own threads on its core: one window had 214 ms, and a stall of 590.
+
+## Rests
+
+| Rate | Idle with rests | With rests | Without | Median write | CPU |
+|---|--:|---|---|---|---|
+| 28,800, beside a full | 47% | 8.0, 7.2, 9.5 | 6.0, 6.8, 5.7 | 4.3 to 2.5 | 220 to 287 |
+| 57,600, alone | 43% | 14, 12, 17, 14 | 11, 8.4, 13, 11 | 6.2 to 3.8 | 119 to 147 |
+| 57,600, beside a full | 33% | 14, 13, 15, 12 | 14, 13, 20, 16 | 6.7 to 5.5 | 140 to 160 |
+
+Rests always cost the median, and pay in the tail only once under a quarter of the cores would be idle without them. So loops now begin to rest there, and stop above 42%. A quota counts as the number of cores.
+The half millisecond between a leader's sends made no difference to the median (5.1 ms with it, 5.5 without), and stays.
+
+## The stall after a load
+
+The first full after a load had been far worse than later ones. **The full is not to blame.** In three loads of three, one window 30 to 45 s after the load had a p99 of 123 to 549 ms, *before* the full began.
+A bare sync beside the nodes then had a p99 of 28 to 53 ms, so the disk stalled. Earlier runs began their full at about that time.
+
+| Guess | Evidence |
+|---|---|
+| The export's code is cold, and throws compiled code away | It cost 39 compiled methods and 180 classes, with no stall to match |
+| A compaction deletes its files at once, and the file system discards them | Seen on a smaller store: 134 MB in one step. But a look at one node during a stall showed only 51 MB, some seconds later |
+| The host's own disk, after many GB of new blocks | Not ruled out. One load by 0.6.0 had no such stall |
+
+Files are now deleted a few at a time. The one load with that had a worst window of 25 ms and a quiet probe, but it reused blocks of the load before. So the cause is not proved.
+
+## Other wrong guesses
+
+- Safepoints of 110 ms looked like the cause. All but a fraction of a millisecond of the long ones that we read was "leaving": the JVM's thread had woken the others and lost its core.
+- Two clusters of the real size do not fit in 80 GiB. Both refused requests (43,000 for 0.6.0 and 317,000 for 0.8.0, with a stall of 20 s), most likely for want of disk, and the worst windows of 23 and 124 ms say nothing.
+
+## At real size
+
+Before this work, on a noisy host, 0.8.0 and 0.7.1 in turn had 97, 209, 30 and 72 ms.
