@@ -33,11 +33,6 @@
       <artifactId>jackson-databind</artifactId>
       <version>2.23.0</version>
     </dependency>
-    <dependency>
-      <groupId>org.jctools</groupId>
-      <artifactId>jctools-core</artifactId>
-      <version>4.0.7</version>
-    </dependency>
   </dependencies>
 
   <build>
@@ -89,10 +84,6 @@
                 <relocation>
                   <pattern>com.fasterxml</pattern>
                   <shadedPattern>io.stillframe.shaded.com.fasterxml</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>org.jctools</pattern>
-                  <shadedPattern>io.stillframe.shaded.org.jctools</shadedPattern>
                 </relocation>
               </relocations>
               <filters>

@@ -1,5 +1,7 @@
 package io.stillframe.net;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -8,7 +10,6 @@ import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.Queue;
-import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's unsent frames. Any thread adds; the connection's loop packs them into few, large writes. */
@@ -31,7 +32,6 @@ final class SendQueue {
     /** Of a direct tail, which is not copied. TLS encrypts this much at once. */
     private static final int UNCOPIED_BYTES_MAX = 1 << 20;
 
-    private static final int FRAMES_PER_CHUNK = 64;
 
     private record Frame(byte[] head, ByteBuffer tail) {
         int length() {
@@ -60,7 +60,10 @@ final class SendQueue {
         }
     }
 
-    private final Queue<Frame> frames = new MpscUnboundedAtomicArrayQueue<>(FRAMES_PER_CHUNK);
+    /** Taking from it never waits for a thread that lost its core while it added. */
+    private final Queue<Frame> frames = new ConcurrentLinkedQueue<>();
+
+    private final AtomicInteger count = new AtomicInteger();
     private final Account account;
 
     /** A frame whose header is written, and how much of the rest. */
@@ -79,12 +82,13 @@ final class SendQueue {
         }
         int bytes = frame.footprint();
         boolean exempt = account.heldBytes() + bytes <= UNBUDGETED_BYTES
-                || (frame.length() <= SMALL_FRAME_BYTES && frames.size() < SMALL_FRAMES_MAX);
+                || (frame.length() <= SMALL_FRAME_BYTES && count.get() < SMALL_FRAMES_MAX);
         if (exempt) {
             account.take(bytes);
         } else if (!account.tryTake(bytes)) {
             return false;
         }
+        count.incrementAndGet();
         return frames.add(frame);
     }
 
@@ -106,7 +110,7 @@ final class SendQueue {
             account.release(current.footprint());
             current = null;
         }
-        for (Frame frame = frames.poll(); frame != null; frame = frames.poll()) {
+        for (Frame frame = take(); frame != null; frame = take()) {
             account.release(frame.footprint());
         }
     }
@@ -122,6 +126,14 @@ final class SendQueue {
         channel.writeAndFlush(Unpooled.wrappedBuffer(slice), channel.voidPromise());
     }
 
+    private @Nullable Frame take() {
+        Frame frame = frames.poll();
+        if (frame != null) {
+            count.decrementAndGet();
+        }
+        return frame;
+    }
+
     private boolean isEmpty() {
         return current == null && frames.isEmpty();
     }
@@ -131,7 +143,7 @@ final class SendQueue {
         long freedBytes = 0;
         while (true) {
             if (current == null) {
-                current = buffer.writableBytes() < Integer.BYTES ? null : frames.poll();
+                current = buffer.writableBytes() < Integer.BYTES ? null : take();
                 if (current == null) {
                     return freedBytes;
                 }

@@ -1,6 +1,8 @@
 package io.stillframe.net;
 
 import io.netty.channel.Channel;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -76,6 +78,15 @@ public final class Transport {
                     RejectedExecutionHandlers.reject(),
                     TASK_QUANTUM_MILLIS);
             this.pollGapNanos = pollGapNanos;
+        }
+
+        /**
+         * In Netty's own queue a producer claims a slot and then fills it, and the loop spins in between. A background thread
+         * can lose its core there for 100 ms.
+         */
+        @Override
+        protected Queue<Runnable> newTaskQueue(int tasksMax) {
+            return new ConcurrentLinkedQueue<>();
         }
 
         @Override
