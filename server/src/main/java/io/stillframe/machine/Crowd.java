@@ -66,6 +66,9 @@ final class Crowd {
     }
 
     long pollGapNanos() {
-        return present ? POLL_GAP.toNanos() : 0;
+        return present ? io.stillframe.runtime.Trial.poll * 1000L : 0;
+    }
+    long rangeGap() {
+ return present ? io.stillframe.runtime.Trial.rpoll * 1000L : 0;
     }
 }

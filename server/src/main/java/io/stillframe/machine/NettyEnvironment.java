@@ -78,7 +78,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Loop newServingLoop(String name) {
-        return new NettyLoop(threads.newLoops(name, 1, crowd::pollGapNanos).next(), onFailure);
+        return new NettyLoop(threads.newLoops(name, 1, crowd::rangeGap).next(), onFailure);
     }
 
     @Override

@@ -100,7 +100,7 @@ final class SpareCores {
             spareNanos = Math.max(spareNanos, timeUsedBy(background).toNanos());
         }
         boolean inCrowd = crowded.getAsBoolean();
-        yielding = inCrowd && measuring && spareNanos / elapsedNanos >= CORES_MIN;
+        yielding = io.stillframe.runtime.Trial.idle != 1 && inCrowd && measuring && spareNanos / elapsedNanos >= CORES_MIN;
         measuring = inCrowd;
         reviewedNanos = nowNanos;
         idleTime = newIdleTime;

@@ -20,7 +20,7 @@ public final class FlushPace {
 
     /** Not positive if they may send now. */
     long waitNanos() {
-        return FLUSH_GAP_NANOS - (clock.nanoTime() - flushedNanos);
+        return io.stillframe.runtime.Trial.gap * 1000L - (clock.nanoTime() - flushedNanos);
     }
 
     void onFlushed() {
