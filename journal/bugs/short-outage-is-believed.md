@@ -23,4 +23,7 @@ The minute is gone. What is left is two seconds, by which clocks that count as r
 **Cost.** Machines without NTP that all reboot within a minute refuse lifetimes for ten minutes, or until `clock accept`. They already did after any slower reboot.
 
 **Tests.** `OutageOnProbationTest.aLockDoesNotEndEarlyThoughNoNodeKeptItsClock` and `containersThatLoseTheirMemoryNeedNoProbation` failed before. The `probation` scenario had left out
-errors of under 90 s after a reboot, and now draws 10 and 40 s.
+errors of under 90 s after a reboot, and now draws 10 and 40 s. It passed 1,000 seeds, and `outage` 400.
+
+Five of 400 seeds of `time` failed, by a gap in its check. It excuses a lagging "now" during a probation, but looked only when the question was sent and when it was answered.
+With slow clocks, short outages now go on probation too, and a question that waited through a restart spanned a whole one. It now looks in between as well.

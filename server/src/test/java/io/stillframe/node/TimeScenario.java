@@ -31,6 +31,7 @@ public final class TimeScenario {
     private final TestCluster cluster;
 
     private long shown;
+    private long probationSeenNanos = -1;
     private Duration wallError = Duration.ZERO;
 
     /** What the slowest wall clock showed when the last outage ended. */
@@ -93,6 +94,10 @@ public final class TimeScenario {
     }
 
     private void cutPower() {
+        if (isOnProbation()) {
+            // That outage is never taken up if the wall clocks are now set back.
+            outageEnd = 0;
+        }
         cluster.nodes.forEach(TestNode::cutPower);
         simulator.network().clearExtraDelays();
         cluster.runFor(Duration.ofMillis(simulator.pick(List.of(10, 1_000, 9_000, 60_000))));
@@ -128,10 +133,11 @@ public final class TimeScenario {
     private void ask(String what, Supplier<CompletableFuture<Long>> question, boolean isNow) {
         long least = isNow ? outageEnd - LAG_NANOS_MAX : 0;
         boolean askedOnProbation = isOnProbation();
+        long askedNanos = simulator.nowNanos();
         question.get().whenComplete((time, failure) -> {
             if (failure == null) {
                 simulator.count("times shown by " + what);
-                if (time < least && !askedOnProbation && !isOnProbation()) {
+                if (time < least && !askedOnProbation && probationSeenNanos < askedNanos && !isOnProbation()) {
                     fail(what + " is from " + (outageEnd - time) / 1e9 + " s before the outage's end");
                 }
                 shown = Math.max(shown, time);
@@ -150,6 +156,9 @@ public final class TimeScenario {
     /** Real writes would log the time, so the clocks are looked at instead. */
     private void watchWriters() {
         requireWritersAhead();
+        if (isOnProbation()) {
+            probationSeenNanos = simulator.nowNanos();
+        }
         simulator.after(Duration.ofMillis(20).toNanos(), this::watchWriters);
     }
 
