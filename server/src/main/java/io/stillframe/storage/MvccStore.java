@@ -102,6 +102,11 @@ final class MvccStore implements Store {
     }
 
     @Override
+    public void prefetch(Key key, Runnable then) {
+        lookups.prefetch(key, then);
+    }
+
+    @Override
     public boolean hasDamage() {
         return segments.damaged().mayCostRows();
     }

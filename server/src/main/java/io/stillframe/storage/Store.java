@@ -46,6 +46,12 @@ public interface Store extends AutoCloseable {
      */
     void fetchLatest(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage);
 
+    /**
+     * Like {@link #fetchLatest}, but only to bring the key into the cache. It gives up at damage, and at whatever would need a
+     * thread of its own, such as a value too large to be cached. Either way it then goes on.
+     */
+    void prefetch(Key key, Runnable then);
+
     /** Like {@link #latest}, but never waits: null if the answer is not in memory. */
     @Nullable
     Version cachedLatest(Key key);

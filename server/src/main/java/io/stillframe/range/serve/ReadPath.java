@@ -155,20 +155,36 @@ final class ReadPath {
         }
     }
 
-    /** If so, the read starts again once it has them. */
+    /**
+     * If so, the read starts again once it has them. A cold key is read into the cache meanwhile. That is only a hint: the
+     * answer comes from the look that follows.
+     */
     private boolean awaitsConfirmations(Replica replica, Read read, Consumer<ReadOutcome> reply) {
         List<ReplicaView> views = unconfirmedViews(replica, read);
         if (views.isEmpty()) {
             return false;
         }
         read.trace().begin(Stage.CONFIRM);
+        Key key = read.request().routingKey();
+        boolean prefetches = io.stillframe.runtime.Trial.d == 0 && views.getFirst().serves(key) && reads.isCold(read.request());
         Executor home = LoopThread.currentLoop();
-        AtomicInteger left = new AtomicInteger(views.size());
+        AtomicInteger left = new AtomicInteger(views.size() + (prefetches ? 1 : 0));
+        Runnable again = () -> startAgain(read.after(null), reply);
         views.forEach(view -> confirmations.await(view, read.round(), () -> {
+            if (prefetches) {
+                read.trace().begin(Stage.STORE);
+            }
             if (left.decrementAndGet() == 0) {
-                home.execute(() -> startAgain(read.after(null), reply));
+                home.execute(again);
             }
         }));
+        if (prefetches) {
+            reads.prefetch(key, () -> {
+                if (left.decrementAndGet() == 0) {
+                    again.run();
+                }
+            });
+        }
         return true;
     }
 

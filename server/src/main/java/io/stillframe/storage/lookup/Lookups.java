@@ -1,5 +1,6 @@
 package io.stillframe.storage.lookup;
 
+import org.jspecify.annotations.Nullable;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -36,7 +37,7 @@ public final class Lookups implements AutoCloseable {
     private final Executor waitingThreads;
     private final List<LookupLoop> loops;
 
-    record Request(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage) {}
+    record Request(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage, @Nullable Runnable inPlaceOfWaiting) {}
 
     public Lookups(LatestVersions versions, SegmentFolder folder, StoreThreads threads) {
         this.versions = versions;
@@ -49,7 +50,15 @@ public final class Lookups implements AutoCloseable {
 
     /** Any thread. Callers bound what they queue. */
     public void start(Key key, Consumer<Version> then, Consumer<DamagedStoreException> onDamage) {
-        Request request = new Request(key, then, onDamage);
+        start(new Request(key, then, onDamage, null));
+    }
+
+    /** Any thread. See {@link io.stillframe.storage.Store#prefetch}. */
+    public void prefetch(Key key, Runnable then) {
+        start(new Request(key, _ -> then.run(), _ -> then.run(), then));
+    }
+
+    private void start(Request request) {
         LookupLoop best = null;
         for (LookupLoop loop : loops) {
             if (!loop.isSupported()) {
@@ -76,7 +85,11 @@ public final class Lookups implements AutoCloseable {
     }
 
     private void startOnWaitingThread(Request request) {
-        waitingThreads.execute(threads.guarded(() -> find(request)));
+        if (request.inPlaceOfWaiting() == null) {
+            waitingThreads.execute(threads.guarded(() -> find(request)));
+        } else {
+            request.inPlaceOfWaiting().run();
+        }
     }
 
     private void find(Request request) {
