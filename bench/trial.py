@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"trial.py BUILD ROUNDS SETTING... ; env: CORES CLIENT RATE KEYS FRESH MIX WARM OPTS NOBK"
+import sys,os,time,types,shutil,statistics,random,threading,subprocess,collections,re
+from pathlib import Path
+sys.path[:0]=[str(Path(__file__).resolve().parent)]
+os.makedirs('/tmp/lead',exist_ok=True); os.makedirs('/var/tmp/lead',exist_ok=True)
+from common.limited import LimitedNodes
+from common.variant import Variant
+from common.threads import Usage
+from common.host import HostProbes
+from common.script import cores_in
+from harness.waits import persist, wait_until
+E=os.environ.get
+build,rounds,settings=sys.argv[1],int(sys.argv[2]),sys.argv[3:]
+cores,client,rate,keys=E('CORES','0-2/3-5/6-8'),E('CLIENT','9-11'),int(E('RATE',43200)),int(E('KEYS',24000000))
+home=Path('/var/tmp/lead/keep'); knobs=Path('/tmp/lead/knobs'); knobs.write_text(settings[0])
+o=types.SimpleNamespace(base_port=7600,memory='1GiB',cores=cores,memory_limit='2G',heap=E('HEAP','1g'))
+env={'STILLFRAME_JAVA_OPTS':f'-Dsf.knobs={knobs} -Xlog:gc,safepoint:file=/tmp/lead/gc-%p.log:utctime '+E('OPTS','')}
+if E('GC'): env['STILLFRAME_GC']=E('GC')
+n=LimitedNodes(o,home,Variant(program=Path(build),environment=env))
+AUX=E('AUX','20-31'); cli=n.cli.on(AUX); cli.shows_progress=False; cli.seconds_max=900; gen=cli.on(client)
+data=['--keys',keys,'--key-bytes',24,'--value-bytes',256]
+SERVE=('network','ranges','writer','wal-write','read','lookup','transactions'); UP=('ZWorker','store-flush','rocksdb','GC Thread','G1 Conc','store-tidy','wal-files','ZDriver')
+def tasks():
+    for p in n.pids():
+        for t in os.listdir(f'/proc/{p}/task'):
+            try: yield p,int(t),open(f'/proc/{p}/task/{t}/comm').read().strip()
+            except OSError: pass
+state={}
+def apply(s):
+    knobs.write_text(s); d=dict(w.split('=') for w in s.split(',') if '=' in w)
+    for p,t,c in tasks():
+        try:
+            if c.startswith(SERVE): want=(os.SCHED_RR,0) if d.get('rt') else (os.SCHED_OTHER,int(d.get('sn',0)))
+            elif c.startswith(UP): want=(os.SCHED_IDLE if d.get('upidle') else os.SCHED_OTHER,int(d.get('up',0)))
+            else: continue
+            if state.get(t,(os.SCHED_OTHER,0))!=want:
+                os.sched_setscheduler(t,want[0]|(os.SCHED_RESET_ON_FORK if want[0]==os.SCHED_RR else 0),os.sched_param(1 if want[0]==os.SCHED_RR else 0)); os.setpriority(os.PRIO_PROCESS,t,want[1]); state[t]=want
+        except OSError as e: print(e)
+def whole():
+    s=cli('status'); live=[x for x in s['nodes'] if x['live']]
+    return len(live)==3 and all(x['replicas']>=s['ranges'] for x in live) and s['under_replicated_ranges']==0
+def until(t): time.sleep(max(0,t-time.time()))
+stop=False
+def backups():
+    i=0
+    while not stop:
+        i+=1; d=f'/var/tmp/lead/bk{i}'
+        try: job=cli('backup','create',d,'--detach')['job']
+        except Exception as e: print(e); return
+        while not stop and (j:=cli('job','show',job))['state']=='running': time.sleep(2)
+        if stop: cli('job','cancel',job)
+        print('bk',round(j['done_bytes']/1e6/j['elapsed_seconds']/3,1),end='; '); subprocess.Popen(['rm','-rf',d])
+try:
+    t0=time.time()
+    if E('FRESH'):
+        n.start_all_empty(); cli('init'); persist(lambda: wait_until('whole',whole),120)
+        gen('workload','load',*data,'--ranges',192,'--in-flight',8192); print('loaded',time.time()-t0,flush=True)
+    else:
+        n.start_all(); persist(lambda: wait_until('whole',whole),120)
+    cli.set('export.rate','48MiB')
+    plan=[]
+    for r in range(rounds): x=settings[:]; random.shuffle(x); plan+=x
+    begin=(int(time.time()+int(E('WARM',35)))//5+1)*5; done=Path(f'/tmp/lead/done{begin}')
+    probes=HostProbes(Path('/tmp/lead'),home,cores_in(cores.replace('/',','))|cores_in(client),AUX)
+    with probes.running(), gen.started('workload','run','--'+E('MIX','payments'),*E('DIST','--distribution uniform').split(),'--rate',rate,'--connections',170,'--threads',E('THREADS',3),'--warm-up','1s','--duration','900s','--until-file',done,*data) as tr:
+        b=threading.Thread(target=backups)
+        until(begin-int(E('LEAD',15))); apply(plan[0])
+        if not E('NOBK') and int(E('LEAD',15))>=0: b.start()
+        if E('HOOK'): hook=subprocess.Popen(['taskset','-c',AUX,'bash','-c',E('HOOK')],env=os.environ|{'PIDS':' '.join(map(str,n.pids())),'BEGIN':str(begin),'GEN':str(tr.process.pid)})
+        use={}
+        for i,s in enumerate(plan):
+            until(begin+5*i-0.15); apply(s); probes.mark(begin+5*i); u=Usage(n.pids()); until(begin+5*i+4.8); use[i]=u.cores()
+            if E('BKAT') and i==int(E('BKAT'))-1: b.start()
+        probes.mark(begin+5*len(plan)); done.touch(); rep=tr.answer()
+        if E('HOOK'): hook.wait()
+        if E('WHY'): print(subprocess.run([build,'why-slow','--since',f'{5*len(plan)}s',*cli.cluster_options()],capture_output=True,text=True).stdout)
+        stop=True
+        if b.is_alive(): b.join()
+    W={w['start_millis']//1000:w for w in rep['windows']}
+    print('\nerrors',rep['errors'],'unsent',rep['unsent'],'load',os.getloadavg()[0],'leases',[x['leases'] for x in cli.live_nodes()])
+    for s in settings:
+        I=[i for i,x in enumerate(plan) if x==s]; ws=[W[begin+5*i] for i in I]; hs=[probes.between(begin+5*i,begin+5*i+5) for i in I]
+        m=lambda k,f: statistics.median(w[k][f] for w in ws)
+        run=collections.Counter(); wait=collections.Counter()
+        for i in I: run.update(use[i][0]); wait.update(use[i][1])
+        k=1e6/rate/len(I)
+        print(f"{s} p50 {m('writes','p50_ms'):.2f}/{m('reads','p50_ms'):.2f} r99 {m('reads','p99_ms'):.1f} cpu {sum(run.values())*k:.0f} w99",*[f"{w['writes']['p99_ms']:.1f}" for w in ws],'max',*[f"{w['writes']['max_ms']:.0f}" for w in ws],'sy',*[f"{h['sync_p99_ms']:.1f}" for h in hs],'late',f"{max(h['late_max_ms'] for h in hs):.0f}",'st',f"{max(h['steal_percent'] for h in hs):.0f}")
+        if s in settings[:int(E('DETAIL',1))]: print('  ',' '.join(f'{c[:9]} {v*k:.1f}/{wait[c]*k:.1f}' for c,v in run.most_common(11) if v*k>.3))
+    import datetime
+    sp=[];st=[];gcs=0
+    for p in n.pids():
+        for l in open(f'/tmp/lead/gc-{p}.log'):
+            if not begin<=datetime.datetime.fromisoformat(l[1:24]+'+00:00').timestamp()<begin+5*len(plan): continue
+            if x:=re.search(r'Total: (\d+) ns',l): sp.append(int(x[1])/1e6)
+            elif x:=re.search(r'Stall.* ([\d.]+)ms',l): st.append(float(x[1]))
+            elif re.search(r'Collection.*->|Pause Young.*->',l): gcs+=1
+    print('gcs',gcs,'safepoints',len(sp),'over2ms',sum(x>2 for x in sp),'max %.1f'%max(sp+[0]),'stalls',len(st),'max %.0f'%max(st+[0]))
+finally:
+    stop=True; n.stop_all(); subprocess.run('rm -rf /var/tmp/lead/bk*',shell=True)
