@@ -13,7 +13,7 @@ from harness.waits import persist, wait_until
 E=os.environ.get
 build,rounds,settings=sys.argv[1],int(sys.argv[2]),sys.argv[3:]
 cores,client,rate,keys=E('CORES','0-2/3-5/6-8'),E('CLIENT','9-11'),int(E('RATE',43200)),int(E('KEYS',24000000))
-home=Path('/var/tmp/lead/keep'); knobs=Path('/tmp/lead/knobs'); knobs.write_text(settings[0])
+home=Path(E('KEEP','/var/tmp/lead/keep')); knobs=Path('/tmp/lead/knobs'); knobs.write_text(settings[0])
 o=types.SimpleNamespace(base_port=7600,memory='1GiB',cores=cores,memory_limit='2G',heap=E('HEAP','1g'))
 env={'STILLFRAME_JAVA_OPTS':f'-Dsf.knobs={knobs} -Xlog:gc,safepoint:file=/tmp/lead/gc-%p.log:utctime '+E('OPTS','')}
 if E('GC'): env['STILLFRAME_GC']=E('GC')
