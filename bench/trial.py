@@ -49,7 +49,9 @@ def backups():
         try: job=cli('backup','create',d,'--detach')['job']
         except Exception as e: print(e); return
         while not stop and (j:=cli('job','show',job))['state']=='running': time.sleep(2)
-        if stop: cli('job','cancel',job)
+        try:
+            if stop: cli('job','cancel',job)
+        except Exception: pass
         print('bk',round(j['done_bytes']/1e6/j['elapsed_seconds']/3,1),end='; '); subprocess.Popen(['rm','-rf',d])
 try:
     t0=time.time()
