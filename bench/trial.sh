@@ -2,12 +2,13 @@
 # One of six experiments, in turn.
 export CORES=0-3/4-7/8-11 CLIENT=12-17 RATE=57600 THREADS=4 WARM=30
 n=$(( $(cat /tmp/trial-count 2>/dev/null || echo 0) + 1 )); echo $n > /tmp/trial-count
-t() { python3 bench/trial.py "$PWD/bin/stillframe" "$@" 2>/tmp/trial.err || tail -c 900 /tmp/trial.err; }
+t() { python3 ../candidate/bench/trial.py "$B/bin/stillframe" "$@" 2>/tmp/trial.err || tail -c 900 /tmp/trial.err; }
+B=$(realpath ../candidate)
 case $n in
-1) FRESH=1 LEAD=-1 BKAT=4 t 12 first;;
-2) t 4 base d=1 up=10 upidle=1 rt=1;;
-3) DETAIL=2 t 4 up=10 up=10,poll=0,gap=0 up=10,poll=0 up=10,poll=0,rpoll=200,gap=0 up=10,poll=150,gap=250;;
-4) t 4 poll=0,gap=0 poll=0,gap=0,up=10 poll=0,gap=0,upidle=1 poll=0,gap=0,rt=1 poll=0,gap=0,rt=1,idle=1;;
-5) NOBK=1 t 4 poll=0,gap=0 poll=0,gap=0,rt=1 base;;
-6) GC=G1 OPTS="-XX:MaxGCPauseMillis=2 -XX:+UseTransparentHugePages" t 4 poll=0,gap=0 poll=0,gap=0,rt=1 base;;
+1) echo 0.6.0; B=$(realpath ../start); KEEP=/var/tmp/lead/old FRESH=1 LEAD=-1 BKAT=4 t 12 first;;
+2) WHY=1 FRESH=1 LEAD=-1 BKAT=4 t 12 first;;
+3) STAGES=2 t 4 base rpoll=0,a=400 rpoll=0,a=400,b=1 b=1 poll=0,a=300,b=1;;
+4) OPTS0=-XX:+UseCompactObjectHeaders OPTS1=-XX:+UseTransparentHugePages t 4 base hi=wal-write hi=wal-write+ranges+writer hn=wal-write+ranges+writer up=10;;
+5) echo 0.6.0; B=$(realpath ../start); KEEP=/var/tmp/lead/old t 8 later;;
+6) OPTS2=-XX:+UseCompactObjectHeaders OPTS0=-XX:+UseTransparentHugePages t 4 base gap=1000,rpoll=0,a=400 poll=200,gap=0 poll=0,rpoll=400 poll=600;;
 esac

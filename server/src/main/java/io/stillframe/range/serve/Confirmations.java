@@ -99,6 +99,14 @@ public final class Confirmations {
                 return;
             }
             waits.add(wait);
+            if (io.stillframe.runtime.Trial.b == 1) {
+                int[] sum = {0};
+                lease.forEachFollower(node -> sum[0] += node);
+                if (sum[0] >= 3 && sum[0] <= 5) {
+                    followers.computeIfAbsent((6 - sum[0]) % 3 + 1, Follower::new).add(wait);
+                    return;
+                }
+            }
             lease.forEachFollower(
                     node -> followers.computeIfAbsent(node, Follower::new).add(wait));
         });
@@ -174,6 +182,7 @@ public final class Confirmations {
         private long askedRound = NO_ROUND;
         private long askedNanos;
         private int questions;
+        private boolean timing;
 
         Follower(int node) {
             this.node = node;
@@ -202,6 +211,14 @@ public final class Confirmations {
 
         private void askIfDue() {
             if (unanswered.isEmpty() || (askedRound > last.round() && !isWorthAnother())) {
+                return;
+            }
+            long early = io.stillframe.runtime.Trial.a * 1000L - (loop.nanoTime() - askedNanos);
+            if (early > 0 && early < 10_000_000) {
+                if (!timing) {
+                    timing = true;
+                    loop.schedule(Duration.ofNanos(early), () -> { timing = false; askIfDue(); });
+                }
                 return;
             }
             questions++;
