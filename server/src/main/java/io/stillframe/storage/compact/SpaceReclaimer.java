@@ -15,6 +15,17 @@ import java.time.Duration;
 public final class SpaceReclaimer {
     private static final Duration PERIOD = Duration.ofSeconds(3);
 
+    /**
+     * Files go a few at a time. A file system that discards their blocks holds up the log's syncs until it has, and a large
+     * compaction frees gigabytes at once. See journal/tail-of-0.8.0.md.
+     */
+    private static final Duration DELETION_PAUSE = Duration.ofMillis(200);
+
+    private static final long DELETION_BYTES_MIN = 4 << 20;
+
+    /** A step takes at least this share of what waits, so deleting keeps up with any rate of compaction. */
+    private static final int DELETION_STEPS = 150;
+
     /** A smaller engine is not worth shrinking. */
     private static final long HEADROOM_BYTES_MIN = 4 << 20;
 
@@ -30,6 +41,9 @@ public final class SpaceReclaimer {
     private final StoreThreads threads;
     private volatile long spareBytes = Long.MAX_VALUE;
     private volatile boolean shortOfSpace;
+
+    /** For the tidy thread. */
+    private boolean deleting;
 
     public SpaceReclaimer(
             Engine engine,
@@ -67,11 +81,24 @@ public final class SpaceReclaimer {
         }
     }
 
+    private void deleteSome() {
+        long bytes = catalog.deletableBytes();
+        boolean needsRoom = shortOfSpace || spareBytes < bytes;
+        catalog.deleteFiles(needsRoom ? bytes : Math.max(DELETION_BYTES_MIN, bytes / DELETION_STEPS));
+        deleting = catalog.deletableBytes() > 0;
+        if (deleting) {
+            threads.tidyAfter(DELETION_PAUSE, this::deleteSome);
+        }
+    }
+
     private void tidy() {
         demand.endPeriod(PERIOD.toSeconds());
         maintenance.freezeIf(MemtableView::changesSpans);
         catalog.dropIdleReadAhead();
-        catalog.checkpoint();
+        catalog.checkpointKeepingFiles();
+        if (!deleting) {
+            deleteSome();
+        }
         shrinkEngine();
         try (Layers layers = current.pin()) {
             policy.setStoreBytes(new SpanSizes(layers).estimateBytes(Span.ALL));

@@ -6,8 +6,10 @@ import io.stillframe.storage.base.Engine;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may use it. Its lock is held to make a change, never to write a segment, and readers do not take it.
  */
 public final class Catalog {
+    private final Queue<Segment> deletable = new ConcurrentLinkedQueue<>();
     private final Engine engine;
     private final Segments segments;
     private final StoreSizes sizes;
@@ -122,18 +125,39 @@ public final class Catalog {
      * neither a reader nor a crash can come back to.
      */
     public void checkpoint() {
+        checkpointKeepingFiles();
+        deleteFiles(Long.MAX_VALUE);
+    }
+
+    /** The same, but leaves those files to {@link #deleteFiles}. */
+    public void checkpointKeepingFiles() {
         List<Segment> unreachable = takeUnreachable();
         long generation = stored.generation();
         if (generation > checkpointedGeneration) {
             engine.flush();
             checkpointedGeneration = generation;
         }
-        unreachable.forEach(segments::delete);
+        deletable.addAll(unreachable);
+    }
+
+    /** Stops once it has freed so many bytes. */
+    public void deleteFiles(long bytes) {
+        long freedBytes = 0;
+        for (Segment next; freedBytes < bytes && (next = deletable.poll()) != null; ) {
+            freedBytes += next.summary().fileBytes();
+            segments.delete(next);
+        }
+    }
+
+    public long deletableBytes() {
+        return deletable.stream()
+                .mapToLong(segment -> segment.summary().fileBytes())
+                .sum();
     }
 
     /** Whether a {@link #checkpoint} will delete files, now or once their readers have let go. */
     public synchronized boolean hasRetiredFiles() {
-        return use.hasRetiredFiles();
+        return use.hasRetiredFiles() || !deletable.isEmpty();
     }
 
     /** Frees what bulk scans have read ahead and not come back for since the last call. */
