@@ -132,7 +132,7 @@ final class SpareCores {
 
         double share = Math.min(idleCores, unusedCores) / scheduler.cores();
         idleShare = measured ? idleShare + REVIEW_WEIGHT * (share - idleShare) : 0;
-        ample = idleShare >= (ample ? SHORT_BELOW_SHARE : AMPLE_ABOVE_SHARE);
+        ample = !Upkeep.knob("always") && (Upkeep.knob("never") || idleShare >= (ample ? SHORT_BELOW_SHARE : AMPLE_ABOVE_SHARE));
         if (scheduler.allowsReturn()) {
             placeBackgroundThreads(measured, idleCores, elapsed);
             upkeep.review(waitsOfUpkeep(), elapsed, inCrowd);

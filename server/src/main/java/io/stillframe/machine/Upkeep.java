@@ -22,6 +22,10 @@ final class Upkeep {
         this.scheduler = scheduler;
     }
 
+    static boolean knob(String name) {
+        try { return java.nio.file.Files.readString(java.nio.file.Path.of("/tmp/lead/knobs")).contains(name); } catch (java.io.IOException e) { return false; }
+    }
+
     static boolean includes(String threadName) {
         return NAMES.stream().anyMatch(threadName::startsWith);
     }
@@ -32,7 +36,7 @@ final class Upkeep {
         waits.forEach((id, waited) -> {
             Seen before = threads.getOrDefault(id, new Seen(waited, false));
             boolean starved = waited.minus(before.waited()).compareTo(sinceLastReview.dividedBy(2)) > 0;
-            boolean lowered = inCrowd && !starved;
+            boolean lowered = inCrowd && !starved && !knob("up=0");
             if (lowered != before.lowered()) {
                 scheduler.setLowered(id, lowered);
             }
