@@ -9,8 +9,8 @@
   <artifactId>stillframe-server</artifactId>
 
   <properties>
-    <!-- Test classes run side by side, one for every four cores. -->
-    <forkCount>0.25C</forkCount>
+    <!-- Test classes run side by side, three for every eight cores. -->
+    <forkCount>0.375C</forkCount>
   </properties>
 
   <dependencies>

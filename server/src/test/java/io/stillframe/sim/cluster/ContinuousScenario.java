@@ -165,13 +165,14 @@ public final class ContinuousScenario {
     /** Most often at the worst moment: an incremental has checked its parent, and is about to get its manifest or its entry. */
     private void maybeDelete(MemoryDestination.Operation operation, String name) {
         boolean isWriting = CollectionWatch.changesBackups(operation, name);
+        boolean isFree = isWriting && !world.scheduleDestination().files().containsKey(name);
+        double whileWriting = isFree && name.startsWith(Layout.LOG) ? 0.5 : 0.05;
         if (!deletes
                 || healed
                 || !(isWriting || name.startsWith(Layout.LOG))
-                || !simulator.chance(isWriting ? 0.15 : 0.003)) {
+                || !simulator.chance(isWriting ? whileWriting : 0.003)) {
             return;
         }
-        boolean isFree = !world.scheduleDestination().files().containsKey(name);
         Archive archive = watch.withPresentKey();
         List<String> newestFirst =
                 archive.list().reversed().stream().map(BackupSummary::id).toList();
@@ -181,7 +182,7 @@ public final class ContinuousScenario {
                     .delete(new TreeSet<>(newestFirst.subList(0, count)), simulator.nowNanos(), Runnable::run);
             mayHaveGaps = true;
             simulator.count("deletions: done");
-            if (count > 0 && isWriting && isFree && name.startsWith(Layout.LOG)) {
+            if (count > 0 && isFree && name.startsWith(Layout.LOG)) {
                 simulator.count("deletions: done with the number of another writer");
             }
         } catch (ArchiveException _) {
