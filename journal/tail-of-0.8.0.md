@@ -58,7 +58,7 @@ The half millisecond between a leader's sends made no difference to the median (
 
 ## The stall after a load
 
-The first full after a load had been far worse than later ones. **The full is not to blame.** In three loads of three, one window 30 to 45 s after the load had a p99 of 123 to 549 ms, *before* the full began.
+The first full after a load had been far worse than later ones. At a third of the size, the full was not to blame. At real size [it seems to be](#at-real-size). In three loads of three, one window 30 to 45 s after the load had a p99 of 123 to 549 ms, *before* the full began.
 A bare sync beside the nodes then had a p99 of 28 to 53 ms, so the disk stalled. Earlier runs began their full at about that time.
 
 | Guess | Evidence |
@@ -77,3 +77,22 @@ Files are now deleted a few at a time. The one load with that had a worst window
 ## At real size
 
 Before this work, on a noisy host, 0.8.0 and 0.7.1 in turn had 97, 209, 30 and 72 ms.
+
+After it, 0.6.0 and `b90c3e5a` ran in turn, twice each, with 77 million keys. No request failed. **0.8.0 was the worse in both pairs.**
+
+| In run order | 0.6.0 | 0.8.0 | 0.6.0 | 0.8.0 |
+|---|--:|--:|--:|--:|
+| **Worst window beside the first full, ms** | **285** | **471** | **49** | **260** |
+| Stolen by the host in that window | 17% | 11% | 6% | 0 |
+| Each window beside the full, ms | 51, 285, 37, 76, 26, 20, 13, 13 | 159, 293, 110, 158, 82, 471, 21, 23 | 13, 49, 14, 13, 13, 14, 25, 25 | 260, 39, 60, 32, 106, 22, 17, 14 |
+| Worst window with no backup, ms | 332 | 216 | 17 | 20 |
+| Median write, ms | 6.5 | 14.2 | 6.5 | 8.3 |
+| Serving CPU, µs | 97 | 122 | 100 | 111 |
+| Collector's CPU, µs | 13 | 9 | 5 | 18 |
+| The load, s | 350 | 369 | 281 | 379 |
+
+The host spoiled the first pair. **The last run's 260 ms is the node's own:** nothing was stolen, the probes were quiet, and it came in the full's first five seconds. It is not traced. The collector took
+over three times its CPU in the trials, half of it for the old generation. So the heap is probably short at this size, where index pages fill their cache, and the export's start causes allocation stalls.
+Two changes here could make that worse, and neither was timed at this size: `Upkeep` lowers the collector just when no core is spare, and the export's spare buffers stay in the heap.
+
+The mistake was to tune on a third of the data, which never filled that cache. The next trials need the real size, with the collector's log and `why-slow`.
