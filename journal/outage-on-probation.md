@@ -73,5 +73,5 @@ The scenario never noticed that price. It now fails if cluster time is ever a se
 
 ## Left
 
-- A node that still runs 0.7.1 believes the wall clocks as before, if it leads the start.
+- While a node still runs 0.7.1, [the wall clocks are believed](bugs/time-lags-beside-an-old-node.md) as before.
 - Clients of 0.7.1 retry the refusal until their timeout.

@@ -17,6 +17,8 @@ public enum Feature {
 
     EMPTY_ROUNDS(Release.V0_8_0, "replacing an idle cluster's round by a longer one of its own level"),
 
+    OUTAGE_PROBATION(Release.V0_8_0, "putting an outage on probation without hearing from every node"),
+
     HISTORY_LEDGER(Release.V0_8_0, "the ledger of breaks in history"),
 
     TRANSACTION_NOTES(Release.V0_8_0, "refusing a Redis transaction that a broken connection has cut"),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
@@ -230,6 +231,52 @@ class OutageOnProbationTest {
         assertThat(sent).allMatch(each -> each.state() == Future.State.SUCCESS);
         assertThat(List.of(cluster.get("count"), cluster.get("yonder"))).containsOnly(String.valueOf(sent.size()));
         assertSessionHasExpired();
+    }
+
+    /** It would screen nothing, and move cluster time up within a second. Lifetimes from before would end early. */
+    @Test
+    void timeDoesNotLagBesideANodeOfThePreviousRelease() {
+        TestCluster mixed = afterADayOffInAnUpgrade();
+        mixed.nodes.forEach(TestNode::start);
+        mixed.runFor(Duration.ofSeconds(15));
+        // The wall clocks have drifted apart by seconds.
+        long asked = mixed.nodes.getFirst().machine.wallNanos();
+
+        assertThat(mixed.result(mixed.newClient(mixed.nodes.getFirst()).now()))
+                .isGreaterThan(asked - Duration.ofMinutes(1).toNanos());
+    }
+
+    @Test
+    void norBesideASilentNodeThatMayBeOne() {
+        TestCluster mixed = afterADayOffInAnUpgrade();
+        TestNode first = mixed.nodes.getFirst();
+        mixed.nodes.subList(0, mixed.nodes.size() - 1).forEach(TestNode::start);
+        mixed.runFor(Duration.ofSeconds(200));
+
+        assertThatThrownBy(() -> mixed.result(mixed.newClient(first).put(COUNT, ONE)))
+                .isInstanceOf(RuntimeException.class);
+
+        mixed.result(
+                mixed.send(first, new Admin.DeclareLost(mixed.nodes.getLast().id())));
+        mixed.runFor(Duration.ofSeconds(200));
+        mixed.result(mixed.newClient(first).put(COUNT, ONE));
+        assertThatThrownBy(() -> mixed.result(mixed.newClient(first).put(COUNT, ONE, DAYS)))
+                .hasMessageContaining(Response.Failure.OUTAGE_IN_DOUBT.message());
+    }
+
+    private static TestCluster afterADayOffInAnUpgrade() {
+        TestCluster mixed = new TestCluster(1);
+        List.of("", "", "", "", "", "", "").forEach(mixed::add);
+        mixed.nodes.getLast().release = Release.V0_7_1;
+        mixed.nodes.forEach(node -> node.machine.setTimeService(false));
+        mixed.nodes.forEach(TestNode::start);
+        mixed.runFor(Duration.ofSeconds(1));
+        mixed.call(new Admin.Init());
+        mixed.awaitServing();
+        mixed.runFor(Duration.ofSeconds(20));
+        mixed.nodes.forEach(TestNode::cutPower);
+        mixed.runFor(Duration.ofDays(1));
+        return mixed;
     }
 
     private void rebootWith(Duration wallError) {

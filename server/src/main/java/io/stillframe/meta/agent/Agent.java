@@ -107,7 +107,8 @@ public final class Agent implements Cluster, AutoCloseable {
                 ranges.timelines(),
                 config.host(),
                 config.random(),
-                config.founding().release());
+                config.founding().release(),
+                config.release());
         new LostNodes(this, config).register();
         answerPeers();
         answerLookups(new RouteFinder(this, ranges, roster, link));

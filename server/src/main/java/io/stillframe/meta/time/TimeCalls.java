@@ -24,6 +24,7 @@ final class TimeCalls {
      * @param sure see {@link TimeSurvey#isSure}; null from version 0.5.0 and before
      * @param leases only if asked for company
      * @param oldTimesEnd see {@link TimeSurvey#oldTimesEnd}; null until the upgrade to 0.7.1 has ended
+     * @param release the node's own; 0 from 0.7.1
      */
     record Surveyed(
             TimelinePort.Survey survey,
@@ -32,7 +33,9 @@ final class TimeCalls {
             TimelinePort.@Nullable Leases leases,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long oldTimesEnd) {
+            Long oldTimesEnd,
+
+            int release) {
         boolean vouchesForTime() {
             return sure == null ? survey.standing().measured() : sure;
         }

@@ -1,5 +1,6 @@
 package io.stillframe.meta.time;
 
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.time.TimeCalls.Surveyed;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.TimelinePort;
@@ -222,9 +223,13 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
         return isAhead(wallTime()) ? Math.min(leadNanos, credit.dueJumpNanos()) : 0;
     }
 
-    /** Whether the wall clocks show an outage for which there is no other witness yet. A new cluster has none. */
-    private boolean holdsOutageBack() {
+    /**
+     * Whether the wall clocks show an outage for which there is no other witness yet. A new cluster has none. A node of the
+     * previous release would serve by the lagging time, and then move it up all the same.
+     */
+    boolean holdsOutageBack() {
         return !binding().isEmpty()
+                && answers.values().stream().allMatch(answer -> answer.release() >= Feature.OUTAGE_PROBATION.release())
                 && believesWallClocks()
                 && wallTime() - highestTimestamp() > credit.outageNanosMax()
                 && !isWallTimeConfirmed();

@@ -81,6 +81,7 @@ public final class Timekeeper {
     private final TimelinePort timelines;
     private final TimeDoubt doubt;
     private final Company company;
+    private final int release;
 
     /** Later deaths do not count, or the first nodes of a slow start would outvote the rest. */
     private final List<Integer> deadAtStart;
@@ -126,7 +127,9 @@ public final class Timekeeper {
             TimelinePort timelines,
             SavedTimelines disk,
             RandomGenerator random,
-            int foundingRelease) {
+            int foundingRelease,
+            int release) {
+        this.release = release;
         this.cluster = cluster;
         this.random = random;
         this.disk = disk;
@@ -444,7 +447,7 @@ public final class Timekeeper {
     private CompletableFuture<Surveyed> survey(List<Integer> silent, TimelinePort.@Nullable Leases leases) {
         return timelines
                 .survey(silent)
-                .thenApply(survey -> new Surveyed(survey, roster.highestId(), sure, leases, oldTimesEnd));
+                .thenApply(survey -> new Surveyed(survey, roster.highestId(), sure, leases, oldTimesEnd, release));
     }
 
     /** A provisional time may lag by a whole outage. That is on some disk before any write is stamped by it. */

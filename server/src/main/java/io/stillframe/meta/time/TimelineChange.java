@@ -1,5 +1,6 @@
 package io.stillframe.meta.time;
 
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.meta.time.TimeCalls.BindTimeline;
@@ -115,6 +116,12 @@ final class TimelineChange {
             }
             // A timeline that binds and is never established would only be a burden, so the proof is tried out first.
             TimeSurvey counted = counted(first);
+            require(
+                    !counted.holdsOutageBack()
+                            || cluster.has(Feature.OUTAGE_PROBATION)
+                            || lost.containsAll(counted.silent()),
+                    "no time service confirms how long the cluster was off, and nodes " + counted.silent()
+                            + " do not answer and may run the previous release. Start them, and run `stillframe node lost ID` for any that is gone for good");
             return prove(counted, counted, 0)
                     .thenCompose(before -> replace(before).thenApply(_ -> before.settlesTime()));
         });
