@@ -17,6 +17,10 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone.options>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF</errorprone.options>
+    <test.flags>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.flags>
+    <!-- bin/test runs the tests of client and server first, and then those of cli and examples, which start real clusters. -->
+    <skipLibraryTests>false</skipLibraryTests>
+    <skipClusterTests>false</skipClusterTests>
   </properties>
 
   <dependencyManagement>
@@ -91,7 +95,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>${test.flags}</argLine>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <environmentVariables>

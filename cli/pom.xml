@@ -11,6 +11,9 @@
   <properties>
     <!-- A test class here runs a whole cluster, so one at a time for every eight cores. -->
     <forkCount>0.125C</forkCount>
+    <!-- The long classes then come early. -->
+    <surefire.runOrder>alphabetical</surefire.runOrder>
+    <skipTests>${skipClusterTests}</skipTests>
   </properties>
 
   <dependencies>

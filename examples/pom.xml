@@ -12,6 +12,7 @@
     <!-- Applications run this on Java 21. The tests run on the build's Java. -->
     <maven.compiler.release>21</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
+    <skipTests>${skipClusterTests}</skipTests>
   </properties>
 
   <dependencies>

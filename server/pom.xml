@@ -9,8 +9,9 @@
   <artifactId>stillframe-server</artifactId>
 
   <properties>
-    <!-- Test classes run side by side, three for every eight cores. -->
-    <forkCount>0.375C</forkCount>
+    <!-- Test classes run side by side, one for every two cores. -->
+    <forkCount>0.5C</forkCount>
+    <skipTests>${skipLibraryTests}</skipTests>
   </properties>
 
   <dependencies>
@@ -140,6 +141,18 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Simulations run all the code and have no hot spot, so compiling is much of their cost. See journal/test-time.md. -->
+          <argLine>${test.flags} -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:FreqInlineSize=100 -XX:InlineSmallCode=500 -XX:MaxInlineLevel=9</argLine>
+          <!-- The long classes are in sim and node, and those that come last, in archive, are short. -->
+          <runOrder>reversealphabetical</runOrder>
+          <properties>
+            <!-- A fork's threads, for parallel streams and for the classes that are marked @Execution(CONCURRENT). -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled=true
+              junit.jupiter.execution.parallel.config.strategy=fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism=8
+            </configurationParameters>
+          </properties>
           <systemPropertyVariables>
             <!-- Simulated nodes would log every election and job. -->
             <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>

@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.meta.Admin;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A write that follows another is stamped above it. Requests go straight to the nodes, as from clients that share
  * nothing. The key "west" is on nodes 1 to 3, and "yonder" on nodes 5 to 7.
  */
+@Execution(CONCURRENT)
 class WriteOrderTest {
     private static final Key WEST = Key.of("west");
     private static final Key YONDER = Key.of("yonder");

@@ -1,10 +1,13 @@
 package io.stillframe.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 
 /** A few seeds for each thing that only some of a cluster's seeds have. */
+@Execution(CONCURRENT)
 class ReachTest {
     @Test
     void pipelinesAndTransactionsThroughTheGatewayFitTheOneOrder() {

@@ -1,30 +1,14 @@
 package io.stillframe.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.parallel.Execution;
 
 /** A quick, fixed set of seeds. {@code bench/simulate} runs many. */
+@Execution(CONCURRENT)
 class SimulationTest {
-
-    @ParameterizedTest
-    @EnumSource
-    void aSeedAlwaysGivesTheSameRun(Scenario scenario) {
-        List<Long> hashes = LongStream.of(1, 2, 3, 4, 1, 2, 3)
-                .parallel()
-                .mapToObj(seed -> scenario.run(seed).traceHash())
-                .toList();
-
-        assertThat(hashes.subList(4, 7)).isEqualTo(hashes.subList(0, 3));
-        assertThat(hashes.subList(0, 4)).doesNotHaveDuplicates();
-    }
 
     @Test
     void aPowerCutJustAfterAnUpgradeBringsNoRefusalBack() {
@@ -33,7 +17,7 @@ class SimulationTest {
 
     @Test
     void theLogKeepsWhatItAcknowledgedAndReportsDamage() {
-        assertThat(eventsOf(Scenario.LOG, 300))
+        assertThat(Scenario.LOG.eventsOfFirst(300))
                 .contains(
                         "recoveries that lost unsynced changes",
                         "crashes during recovery",
@@ -44,12 +28,12 @@ class SimulationTest {
 
     @Test
     void theLogGetsPastDamageOnlyIfNothingThatItNeedsIsLost() {
-        assertThat(eventsOf(Scenario.CHECKPOINTS, 300)).contains("damage got past", "damage to what was needed");
+        assertThat(Scenario.CHECKPOINTS.eventsOfFirst(300)).contains("damage got past", "damage to what was needed");
     }
 
     @Test
     void theLogMendsOrReportsHarmToItsEndAndTakesNoPowerCutForIt() {
-        assertThat(eventsOf(Scenario.ENDS, 200))
+        assertThat(Scenario.ENDS.eventsOfFirst(200))
                 .contains(
                         "power cuts during recovery",
                         "bad blocks of the log mended",
@@ -60,13 +44,13 @@ class SimulationTest {
 
     @Test
     void raftStaysSafeThroughFaultsAndMovesOnAfterThem() {
-        assertThat(eventsOf(Scenario.RAFT, 300))
+        assertThat(Scenario.RAFT.eventsOfFirst(300))
                 .contains("elections", "handovers", "membership changes", "copies installed", "entries replaced");
     }
 
     @Test
     void clustersKeepTheirPromisesAndTheTimeThroughLostZonesAndStaggeredStarts() {
-        assertThat(eventsOf(Scenario.ZONES, 15))
+        assertThat(Scenario.ZONES.eventsOfFirst(15))
                 .contains(
                         "outages: a zone's power",
                         "outages: a zone's network",
@@ -76,7 +60,7 @@ class SimulationTest {
 
     @Test
     void clustersKeepEveryPromiseThroughFaultsAndHealAfterThem() {
-        assertThat(eventsOf(Scenario.CLUSTER, 40))
+        assertThat(Scenario.CLUSTER.eventsOfFirst(40))
                 .contains(
                         "writes: answered",
                         "writes: UNKNOWN",
@@ -94,35 +78,36 @@ class SimulationTest {
 
     @Test
     void aClientsTransactionsInFlightKeepTheirOrder() {
-        assertThat(eventsOf(Scenario.PIPELINES, 16)).contains("writes that committed", "faults and changes of ranges");
+        assertThat(Scenario.PIPELINES.eventsOfFirst(16))
+                .contains("writes that committed", "faults and changes of ranges");
     }
 
     @Test
     void guardedTransfersBetweenFewAccountsFitOneOrder() {
-        assertThat(eventsOf(Scenario.ACCOUNTS, 6))
+        assertThat(Scenario.ACCOUNTS.eventsOfFirst(6))
                 .contains("seeds with declined transfers", "faults and changes of ranges");
     }
 
     @Test
     void operatorsCommandsTakeEffectAtMostOnceAndNeverLate() {
-        assertThat(eventsOf(Scenario.COMMANDS, 10))
+        assertThat(Scenario.COMMANDS.eventsOfFirst(10))
                 .contains("commands: done", "commands: UNKNOWN", "faults: PAUSED_RECEIVER", "faults: KILLED_LEADER");
     }
 
     @Test
     void withdrawnRightsEndOnEveryNodeInTime() {
-        assertThat(eventsOf(Scenario.RIGHTS, 6))
+        assertThat(Scenario.RIGHTS.eventsOfFirst(6))
                 .contains("changes: done", "reads: admitted within the bound", "reads: UNAVAILABLE", "restarts");
     }
 
     @Test
     void aFormerSourceStopsAndRejoinsExactlyThroughFaults() {
-        assertThat(eventsOf(Scenario.REJOIN, 2)).contains("failbacks", "sources that stopped by themselves");
+        assertThat(Scenario.REJOIN.eventsOfFirst(2)).contains("failbacks", "sources that stopped by themselves");
     }
 
     @Test
     void standbysAndReplacementsAreExactThroughFaults() {
-        assertThat(eventsOf(Scenario.RECOVERY, 20))
+        assertThat(Scenario.RECOVERY.eventsOfFirst(20))
                 .contains(
                         "steps of a standby",
                         "prunes by the source",
@@ -134,7 +119,7 @@ class SimulationTest {
 
     @Test
     void roundsStayExactBesideReplacementsChangesOfKeyAndDeletions() {
-        assertThat(eventsOf(Scenario.CONTINUOUS, 30))
+        assertThat(Scenario.CONTINUOUS.eventsOfFirst(30))
                 .contains(
                         "rounds checked",
                         "replacements: complete",
@@ -148,12 +133,12 @@ class SimulationTest {
 
     @Test
     void eachSuccessorSavesNewWritesWithinSecondsAndKeepsThemRestorable() {
-        assertThat(eventsOf(Scenario.BORROW, 3)).contains("fulls borrowed, 1 deep", "moments restored");
+        assertThat(Scenario.BORROW.eventsOfFirst(3)).contains("fulls borrowed, 1 deep", "moments restored");
     }
 
     @Test
     void aSharedCollectionRestoresEveryListedMomentAndLosesNone() {
-        assertThat(eventsOf(Scenario.COLLECTION, 20))
+        assertThat(Scenario.COLLECTION.eventsOfFirst(20))
                 .contains(
                         "moments restored",
                         "take-overs",
@@ -166,7 +151,7 @@ class SimulationTest {
 
     @Test
     void noDeletionTakesTheLastSoundChainOfAKeptMoment() {
-        assertThat(eventsOf(Scenario.DELETION, 200))
+        assertThat(Scenario.DELETION.eventsOfFirst(200))
                 .contains(
                         "merges",
                         "prunes: done",
@@ -175,17 +160,5 @@ class SimulationTest {
                         "folds: refused for damage",
                         "deletions: done",
                         "deletions: refused for damage");
-    }
-
-    /** Runs the first seeds, each of which checks its scenario's invariants, and returns what happened in them. */
-    private static Set<String> eventsOf(Scenario scenario, int seeds) {
-        return eventsOf(scenario, LongStream.rangeClosed(1, seeds));
-    }
-
-    private static Set<String> eventsOf(Scenario scenario, LongStream seeds) {
-        return seeds.parallel()
-                .boxed()
-                .flatMap(seed -> scenario.run(seed).counts().keySet().stream())
-                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

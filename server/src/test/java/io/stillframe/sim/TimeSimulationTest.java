@@ -1,10 +1,13 @@
 package io.stillframe.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
 
 /** A quick, fixed set of seeds. {@code bench/simulate --scenario time} runs many. */
+@Execution(CONCURRENT)
 class TimeSimulationTest {
     @Test
     void aPauseThatNoClockCountsGivesNoStaleAnswer() {
