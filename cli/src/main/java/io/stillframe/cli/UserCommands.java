@@ -101,7 +101,7 @@ final class UserCommands extends Helpful {
 
     private static String describe(User user) {
         if (user.suspended() != null) {
-            return "suspended by `range repair`; had " + describe(user.suspended());
+            return "suspended by `range repair` or a failover; had " + describe(user.suspended());
         }
         if (user.revoked() || user.admin()) {
             return user.revoked() ? "revoked" : "admin";

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +66,11 @@ public interface MetaLeader {
     /** Tells the nodes why clients are shut out, or with null that they are not. It completes as {@link #noteBranches} does. */
     CompletableFuture<?> noteFence(FindSuccessor.@Nullable Reply notice);
 
-    /** Each takes the place of the user with its name. It completes once no node serves by the former rights. */
-    CompletableFuture<?> inheritUsers(SortedMap<String, User> users);
+    /**
+     * The change runs on another loop, and adds or replaces users in a copy of them. If it changes any rights, or with {@code alwaysWaits},
+     * the future completes once no node serves by former rights.
+     */
+    CompletableFuture<Void> changeUsers(Consumer<SortedMap<String, User>> change, boolean alwaysWaits);
 
     /** When cluster time may not have been the time of day, in order, back to the {@link #gcThreshold}. */
     List<UnsettledPeriod> unsettledPeriods();

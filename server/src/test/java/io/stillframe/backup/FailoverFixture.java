@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RejoinCalls;
+import io.stillframe.meta.UserCalls;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A source, and a standby that has been promoted beside it. */
@@ -51,6 +53,13 @@ abstract class FailoverFixture extends ClusterFixture {
 
     static JobInfo confirm(TestCluster former, RejoinCalls.Rejoining begun) {
         return former.call(new RejoinCalls.ConfirmSaved(begun.job().job()));
+    }
+
+    static List<String> usersWithRights(TestCluster of) {
+        return of.call(new UserCalls.ListUsers()).users().entrySet().stream()
+                .filter(user -> !user.getValue().isShutOut())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     static boolean serves(TestCluster some) {

@@ -13,6 +13,7 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.meta.UserCalls;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.util.List;
@@ -60,6 +61,15 @@ class OwnStopTest extends FailoverFixture {
             pass(1);
         }
         assertThat(read.get()).isEqualTo(VALUE);
+    }
+
+    @Test
+    void reopeningSuspendsTheUsersThatTheSuccessorMayHaveRevoked() {
+        cluster.call(new UserCalls.SetUser("ann", List.of(), List.of(), true));
+        next.call(DECLARE);
+        pass(12);
+        cluster.call(new RecoveryCalls.Reopen());
+        assertThat(usersWithRights(cluster)).isEmpty();
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.stillframe.backup.api.RejoinCalls;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleOptions;
+import io.stillframe.meta.UserCalls;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -52,6 +53,14 @@ class RejoinTest extends FailoverFixture {
                 .filteredOn(name -> name.startsWith("data/"))
                 .isNotEmpty()
                 .noneMatch(name -> name.contains(full.id()));
+    }
+
+    @Test
+    void itsPromotionSuspendsTheUsersThatTheSuccessorMayHaveRevoked() {
+        cluster.call(new UserCalls.SetUser("ann", List.of(), List.of(), true));
+        takeOver(next);
+        promote(cluster, confirm(cluster, beginRejoin(cluster)));
+        assertThat(usersWithRights(cluster)).isEmpty();
     }
 
     @ParameterizedTest

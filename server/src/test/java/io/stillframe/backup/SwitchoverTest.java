@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import static io.stillframe.backup.FailoverFixture.usersWithRights;
 import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.TestCluster.key;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -38,6 +39,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SwitchoverTest extends ClusterFixture {
@@ -212,6 +214,68 @@ class SwitchoverTest extends ClusterFixture {
         assertRefused(() -> client.get(key(0)), ErrorCode.UNAVAILABLE, "");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "20, false", "20, true"})
+    void aStandbyThatIsPromotedByHandAfterTheCommitHasEveryWrite(int secondsLater, boolean atOnce) {
+        long job = follow(false).job();
+        cluster.write(List.of(key(1), key(500)), 30);
+        cutOffBeforeTheOpening();
+        cluster.nodes.forEach(TestNode::cutPower);
+        pass(secondsLater);
+
+        standby.completed(standby.call(new JobCalls.PromoteJob(job, atOnce)));
+        assertThat(standby.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+    }
+
+    @Test
+    void aStandbyThatHasKeptAPassFollowsOnAndDoubtsItsUsers() {
+        long job = follow(true).job();
+        setUser(cluster, "ann");
+        cluster.write(List.of(key(1), key(500)), 30);
+        cutOffBeforeTheOpening();
+        pass(10);
+        cluster.call(new RecoveryCalls.Reopen());
+        assertThat(usersWithRights(cluster)).containsExactly("ann");
+        cluster.call(new UserCalls.RevokeUser("ann"));
+        cluster.write(List.of(key(1), key(501)), 31);
+        pass(15);
+
+        standby.completed(standby.call(new JobCalls.PromoteJob(job, false)));
+        assertThat(standby.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+        assertThat(usersWithRights(standby)).isEmpty();
+    }
+
+    @Test
+    void aSwitchoverThatIsRepeatedAfterAPromotionBringsTheUsersAndUndoesNoChange() {
+        long job = follow(true).job();
+        List.of("ann", "bob").forEach(name -> setUser(cluster, name));
+        cutOffBeforeTheOpening();
+        standby.completed(standby.call(new JobCalls.PromoteJob(job, false)));
+        standby.call(new UserCalls.SetUser("bob", List.of(Key.of("less/")), List.of(), false));
+
+        switchOver(cluster, standby);
+        assertThat(usersWithRights(standby)).containsExactly("ann", "bob");
+        assertThat(standby.call(new UserCalls.ListUsers()).users().get("bob").write())
+                .isEmpty();
+    }
+
+    @Test
+    void aFormerSourceThatIsPromotedGivesNoWithdrawnRightsBack() {
+        follow(true);
+        List.of("ann", "bob").forEach(name -> setUser(cluster, name));
+        switchOver(cluster, standby);
+        switchOver(standby, cluster);
+        assertThat(usersWithRights(cluster)).containsExactly("ann", "bob");
+        long job = switchOver(cluster, standby).standbyJob();
+        standby.call(new UserCalls.RevokeUser("ann"));
+        standby.nodes.forEach(TestNode::cutPower);
+        setUser(cluster, "bob");
+
+        cluster.completed(cluster.call(new JobCalls.PromoteJob(job, true)));
+        assertThat(usersWithRights(cluster)).containsExactly("bob");
+        assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("suspended 1 named user"));
+    }
+
     @Test
     void aFormerSourceTakesNeitherBackupsNorTheCollection() {
         follow(true);
@@ -289,6 +353,20 @@ class SwitchoverTest extends ClusterFixture {
             cluster.completed(cluster.startFull());
         }
         return standby.untilWaitingFor(standby.startStandby(), "next backup");
+    }
+
+    private void cutOffBeforeTheOpening() {
+        SimProcess command = desk.start();
+        start(command, cluster, standby, step -> {
+            if (step == Step.OPENING) {
+                command.kill();
+            }
+        });
+        simulator.await("the commit", PATIENCE, () -> !command.isAlive());
+    }
+
+    private static void setUser(TestCluster of, String name) {
+        of.call(new UserCalls.SetUser(name, List.of(), List.of(Key.of("key/")), false));
     }
 
     private Switchover.Result switchOver(TestCluster from, TestCluster to) {

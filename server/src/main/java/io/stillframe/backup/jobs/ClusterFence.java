@@ -75,6 +75,7 @@ public final class ClusterFence {
     record Erased(long reopenedAt) {}
 
     private final Term term;
+    private final StandbyUsers users;
     private final MetaTable<Erased> erased;
     private final MetaTable<Row> table;
     private final List<Supplier<CompletableFuture<?>>> beforeReopening = new ArrayList<>();
@@ -83,6 +84,7 @@ public final class ClusterFence {
 
     ClusterFence(Term term) {
         this.term = term;
+        users = new StandbyUsers(term.leader());
         table = term.leader().table("cluster-fence.1", Row.class);
         erased = term.leader().table("erased-while-closed.1", Erased.class);
     }
@@ -137,6 +139,7 @@ public final class ClusterFence {
 
     /** Gives a time after the last write. If it is closed already, the earlier reason stays. */
     public CompletableFuture<Long> close(String successorCluster, String why) {
+        CompletableFuture<?> doubted = users.doubt();
         CompletableFuture<Void> closed = isClosed()
                 ? settling.copy()
                 : change(
@@ -144,7 +147,7 @@ public final class ClusterFence {
                         null,
                         new Closed(successorCluster, why, null),
                         term.leader().changes());
-        return closed.thenCompose(_ -> term.cluster().now());
+        return closed.thenCompose(_ -> doubted).thenCompose(_ -> term.cluster().now());
     }
 
     /** Closes it in one commit with the changes, and sends clients to a successor that has all their writes. */
@@ -272,8 +275,13 @@ public final class ClusterFence {
     private CompletableFuture<RecoveryCalls.Reopened> reopen(JobStore store) {
         requireOwnKeys(store);
         String successor = closedFor();
+        Closed closed = row().closed();
         return CompletableFuture.allOf(
                         beforeReopening.stream().map(Supplier::get).toArray(CompletableFuture[]::new))
+                // The leader that closed it may have died before it had noted the doubt.
+                .thenCompose(
+                        _ -> closed != null && closed.addresses() == null ? users.doubt() : CompletableFuture.allOf())
+                .thenCompose(_ -> users.suspendDoubted())
                 .thenCompose(_ -> {
                     requireOwnKeys(store);
                     return change(false, null, null, term.leader().changes());

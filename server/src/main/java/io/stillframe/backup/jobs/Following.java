@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param failures how many rounds in a row have failed
  * @param carefulBefore until it has reached this time, each round is as short as can be, since a longer one has failed
  * @param suspects the backups that have failed it twice, and that it goes round if it can
+ * @param relayedFrom while a switchover has left its keys ahead of the collection, the time that they had from that. Otherwise 0
  */
 public record Following(
         int rounds,
@@ -25,10 +26,11 @@ public record Following(
         boolean needsKey,
         int failures,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long carefulBefore,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> suspects) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> suspects,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long relayedFrom) {
     private static final int SUSPECTS_MAX = 64;
 
-    static final Following START = new Following(0, null, Promotion.NONE, null, false, 0, 0, List.of());
+    static final Following START = new Following(0, null, Promotion.NONE, null, false, 0, 0, List.of(), 0);
 
     public Following {
         suspects = Objects.requireNonNullElse(suspects, List.of());
@@ -38,7 +40,9 @@ public record Following(
     public enum Promotion {
         NONE,
         AFTER_CATCHING_UP,
-        AT_ONCE
+        AT_ONCE,
+        /** At once, with the last writes and the users of a source that has closed. */
+        BY_SWITCHOVER
     }
 
     /** How a round takes the keys to its time. */
@@ -81,17 +85,43 @@ public record Following(
     }
 
     Following beginning(Round next) {
-        return new Following(rounds + 1, next, promotion, problem, needsKey, failures, carefulBefore, suspects);
+        return new Following(
+                rounds + 1, next, promotion, problem, needsKey, failures, carefulBefore, suspects, relayedFrom);
     }
 
     Following caughtUp() {
         if (round != null && round.way() == Way.REVERSAL && !round.last()) {
-            return new Following(rounds, null, promotion, problem, needsKey, failures, carefulBefore, suspects);
+            return new Following(
+                    rounds, null, promotion, problem, needsKey, failures, carefulBefore, suspects, relayedFrom);
         }
         List<String> left = suspects.stream()
                 .filter(id -> round == null || !round.chain().contains(id))
                 .toList();
-        return new Following(rounds, null, promotion, null, false, 0, carefulBefore, left);
+        return new Following(
+                rounds,
+                null,
+                promotion,
+                null,
+                false,
+                0,
+                carefulBefore,
+                left,
+                round == null || round.chain().isEmpty() ? relayedFrom : 0);
+    }
+
+    Following relayedOnFrom(long reached) {
+        return new Following(
+                rounds, round, promotion, problem, needsKey, failures, carefulBefore, suspects, savedUpTo(reached));
+    }
+
+    /** Its keys are another cluster's now, whose times are others. */
+    Following handedOver() {
+        return new Following(rounds, round, promotion, problem, needsKey, failures, carefulBefore, suspects, 0);
+    }
+
+    /** How far the collection has led it, given the time of its keys. */
+    long savedUpTo(long reached) {
+        return relayedFrom == 0 ? reached : Math.min(relayedFrom, reached);
     }
 
     boolean isCarefulAt(long reached) {
@@ -105,13 +135,13 @@ public record Following(
         }
         if (round.chain().size() > 1 && !isCarefulAt(reached)) {
             long before = round.way() == Way.CHANGES ? round.asOf() : reached + 1;
-            return new Following(rounds, round, promotion, problem, needsKey, failures, before, suspects);
+            return new Following(rounds, round, promotion, problem, needsKey, failures, before, suspects, relayedFrom);
         }
         List<String> blamed = Stream.concat(round.chain().stream().limit(failures > 0 ? 1 : 0), suspects.stream())
                 .distinct()
                 .limit(SUSPECTS_MAX)
                 .toList();
-        return new Following(rounds, round, promotion, problem, needsKey, failures, carefulBefore, blamed);
+        return new Following(rounds, round, promotion, problem, needsKey, failures, carefulBefore, blamed, relayedFrom);
     }
 
     Following stoppedBy(String reason, boolean forKey) {
@@ -127,7 +157,8 @@ public record Following(
                 forKey,
                 roundFailed ? failures + 1 : failures,
                 carefulBefore,
-                suspects);
+                suspects,
+                relayedFrom);
     }
 
     Following promoted(Promotion asked) {
@@ -139,6 +170,7 @@ public record Following(
                 needsKey,
                 failures,
                 carefulBefore,
-                suspects);
+                suspects,
+                relayedFrom);
     }
 }

@@ -70,7 +70,18 @@ final class Inheritance {
                 .forEach(saved -> schedules.adopt(saved, restore.order().collection()));
         // A standby may follow again after the way back, and must then tell what its operator has set from what it was
         // given.
-        return takeSettings(source.settings(), !restore.order().mode().follows());
+        return takeSettings(source.settings(), !restore.order().mode().follows())
+                .thenCompose(_ -> takeUsers(restore));
+    }
+
+    private CompletableFuture<?> takeUsers(Job restore) {
+        if (!restore.order().restoresAllKeys()) {
+            return CompletableFuture.allOf();
+        }
+        StandbyUsers users = new StandbyUsers(leader);
+        return restore.following().promotion() == Following.Promotion.BY_SWITCHOVER
+                ? users.confirm()
+                : users.suspendDoubted();
     }
 
     void forget(Job restore, Changes changes) {

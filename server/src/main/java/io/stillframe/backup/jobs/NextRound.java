@@ -49,7 +49,7 @@ record NextRound(
         Following following = plan.following();
         String source = requireNonNull(plan.source().cluster());
         boolean promoted = following.promotion() != Promotion.NONE;
-        Follower.Latest latest = archive.follower().latest(source, plan.asOf(), !promoted);
+        Follower.Latest latest = archive.follower().latest(source, following.savedUpTo(plan.asOf()), !promoted);
         Optional<NextRound> handover = latest.changedHands() && following.round() == null
                 ? toSuccessor(archive, source, plan.asOf())
                 : Optional.empty();

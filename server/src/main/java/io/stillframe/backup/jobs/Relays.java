@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a switchover load a {@link Standby} with its source's last changes. Each pass is a round, with a token of its own and
- * one row at most for each key, so no late load can undo a later one. The job's time stays where the first pass began until the keys open.
+ * one row at most for each key, so no late load can undo a later one. The job's time stays where the first pass began until the last is {@linkplain #keep kept}.
  */
 public final class Relays {
     /**
@@ -124,6 +124,25 @@ public final class Relays {
         });
     }
 
+    /**
+     * Makes {@code asOf}, to which the pass has brought every key, the job's time. Giving up, or a promotion by hand, then goes back no
+     * further. The relay still stands, with its token.
+     */
+    public CompletableFuture<Void> keep(String source, long token, long asOf, Configuration configuration) {
+        requirePass(source, token);
+        return term.cluster().now().thenCompose(now -> {
+            Job job = requirePass(source, token);
+            if (asOf > job.asOf()) {
+                inheritance.expect(job, configuration);
+                RestorePlan plan = job.restore();
+                coordinator.save(job.with(plan.caughtUpTo(asOf)
+                        .withBaselineAt(Math.max(now, plan.baselineAt()))
+                        .with(job.following().relayedOnFrom(job.asOf()))));
+            }
+            return term.leader().changes().commit();
+        });
+    }
+
     /** The keys go back to the job's time, and it follows its collection again. */
     public void giveUp() {
         Job job = job();
@@ -134,13 +153,18 @@ public final class Relays {
 
     /** Promotes the standby in one commit with the changes. The pass must have brought every key to {@code asOf}, the source's last write. */
     public void open(String source, long token, long asOf, Configuration configuration, Changes changes) {
-        Job job = requireReady(source, token);
+        Job job = requirePass(source, token);
+        inheritance.expect(job, configuration);
+        Job exact = job.with(job.restore().caughtUpTo(Math.max(asOf, job.asOf())));
+        coordinator.save(exact.with(exact.following().promoted(Promotion.BY_SWITCHOVER)), changes);
+    }
+
+    /** Refuses unless that pass is under way. */
+    public Job requirePass(String source, long token) {
         if (token == 0) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, "no pass has brought the standby the last write");
         }
-        inheritance.expect(job, configuration);
-        Job exact = job.with(job.restore().caughtUpTo(Math.max(asOf, job.asOf())));
-        coordinator.save(exact.with(exact.following().promoted(Promotion.AT_ONCE)), changes);
+        return requireReady(source, token);
     }
 
     private Job requireReady(String source, long token) {

@@ -73,7 +73,15 @@ record RestorePlan(
     /** For keys that are the successor's as of that time. */
     RestorePlan handedTo(String successor, long bornAt) {
         Source next = new Source(List.of(), successor, source.collectionId(), source.mayLackKeys(), true);
-        return new RestorePlan(next, bornAt, closure, expectedBytes, baseline, visibleAt, following.caughtUp(), rejoin);
+        return new RestorePlan(
+                next,
+                bornAt,
+                closure,
+                expectedBytes,
+                baseline,
+                visibleAt,
+                following.caughtUp().handedOver(),
+                rejoin);
     }
 
     RestorePlan withBaselineAt(long timestamp) {

@@ -79,7 +79,7 @@ final class Standby {
     CompletableFuture<Job> step(Job job, PhaseRun run) {
         Following following = job.following();
         Round round = following.round();
-        if (following.promotion() == Promotion.AT_ONCE) {
+        if (following.promotion().compareTo(Promotion.AT_ONCE) >= 0) {
             return openAtOnce(job, run, round);
         }
         if (round != null && round.way() == Way.RELAY) {

@@ -77,7 +77,8 @@ final class Refoundings {
                 .filter(user -> user.suspended() != null)
                 .count();
         if (users > 0) {
-            notes.add("`range repair` has suspended " + users + " named users, whose rights may have been withdrawn."
+            notes.add("`range repair` or a failover has suspended " + users
+                    + " named users, whose rights may have been withdrawn."
                     + " See `user list`, and run `user set` or `user revoke` for each.");
         }
         if (term.leader().protections().stream().map(Protection::owner).anyMatch(Protection.OF_REPAIR::equals)) {

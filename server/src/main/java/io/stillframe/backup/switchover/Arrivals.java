@@ -11,10 +11,12 @@ import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.jobs.ClusterFence;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Relays;
+import io.stillframe.backup.jobs.StandbyUsers;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.switchover.SwitchoverCalls.BeginPass;
 import io.stillframe.backup.switchover.SwitchoverCalls.EndRelay;
 import io.stillframe.backup.switchover.SwitchoverCalls.HoldSwitchover;
+import io.stillframe.backup.switchover.SwitchoverCalls.KeepRelayed;
 import io.stillframe.backup.switchover.SwitchoverCalls.MatchRanges;
 import io.stillframe.backup.switchover.SwitchoverCalls.OpenStandby;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOver;
@@ -60,6 +62,7 @@ final class Arrivals {
     private final Loop loop;
     private final Relays relays;
     private final ClusterFence fence;
+    private final StandbyUsers users;
     private final MetaTable<Arrival> table;
     private long heardNanos;
     private long nextTryNanos;
@@ -72,6 +75,7 @@ final class Arrivals {
         loop = term.cluster().loop();
         relays = coordinator.relays();
         fence = coordinator.ledger().clusterFence();
+        users = new StandbyUsers(term.leader());
         table = term.leader().table("arrivals.1", Arrival.class);
         heardNanos = loop.nanoTime();
         nextTryNanos = heardNanos;
@@ -81,6 +85,7 @@ final class Arrivals {
         term.leader().handle(MatchRanges.class, this::matchRanges);
         term.leader().handle(BeginPass.class, this::beginPass);
         term.leader().handle(HoldSwitchover.class, _ -> hold());
+        term.leader().handle(KeepRelayed.class, this::keep);
         term.leader().handle(EndRelay.class, this::endRelay);
         term.leader().handle(OpenStandby.class, this::promote);
         term.leader().handle(TakeOverSchedules.class, _ -> takeOverNow());
@@ -147,14 +152,12 @@ final class Arrivals {
     /** Clients may come before the keys have opened. They must find their rights here, and be told to wait. */
     private CompletableFuture<Relays.Pass> beginPass(BeginPass call) {
         heardNanos = loop.nanoTime();
-        SortedMap<String, User> users = call.users();
+        SortedMap<String, User> given = call.users();
         CompletableFuture<Relays.Pass> begun = relays.begin(call.source(), call.after());
-        return users == null
+        return given == null
                 ? begun
-                : begun.thenCompose(pass -> term.leader()
-                        .inheritUsers(users)
-                        .thenCompose(_ -> pauseFor(pass))
-                        .thenApply(_ -> pass));
+                : begun.thenCompose(pass ->
+                        users.inherit(given).thenCompose(_ -> pauseFor(pass)).thenApply(_ -> pass));
     }
 
     private CompletableFuture<Void> pauseFor(Relays.Pass pass) {
@@ -171,6 +174,12 @@ final class Arrivals {
         return completedFuture(new Call.Ok());
     }
 
+    private CompletableFuture<Call.Ok> keep(KeepRelayed call) {
+        heardNanos = loop.nanoTime();
+        return relays.keep(call.source(), call.token(), call.asOf(), call.configuration())
+                .thenApply(_ -> new Call.Ok());
+    }
+
     private CompletableFuture<Call.Ok> endRelay(EndRelay call) {
         if (relays.token() == call.token()) {
             relays.giveUp();
@@ -178,18 +187,23 @@ final class Arrivals {
         return completedFuture(new Call.Ok());
     }
 
-    /** An operator may have promoted the standby at a backup that has the last write. */
+    /** An operator may have promoted the standby already. */
     private CompletableFuture<Birth> promote(OpenStandby call) {
         heardNanos = loop.nanoTime();
         if (isOf(table.get(KEY), call)) {
             return opened(call, loop.nanoTime());
         }
-        return term.leader().inheritUsers(call.estate().users()).thenCompose(_ -> {
+        boolean isPromoted = isBornAfter(call.source(), call.asOf());
+        if (!isPromoted) {
+            relays.requirePass(call.source(), call.token());
+        }
+        SortedMap<String, User> given = call.estate().users();
+        return (isPromoted ? users.inheritLate(given) : users.inherit(given)).thenCompose(_ -> {
             if (!isOf(table.get(KEY), call)) {
                 Arrival row = new Arrival(
                         call.source(), call.asOf(), term.time(), call.estate().running(), false);
                 Changes changes = term.leader().changes().put(table, KEY, row);
-                if (isBornAfter(call.source(), call.asOf())) {
+                if (isPromoted) {
                     changes.commit();
                 } else {
                     relays.open(

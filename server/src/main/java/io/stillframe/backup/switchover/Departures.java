@@ -13,6 +13,7 @@ import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Fork;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Relays;
+import io.stillframe.backup.jobs.StandbyUsers;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.switchover.SwitchoverCalls.CommitMove;
 import io.stillframe.backup.switchover.SwitchoverCalls.Departure;
@@ -179,23 +180,29 @@ final class Departures {
         if (row.pauseSeconds() != null) {
             return completedFuture(new Saving(true, 0));
         }
-        return schedules().thenCompose(all -> {
-            List<ScheduleInfo> running =
-                    all.stream().filter(schedule -> !schedule.paused()).toList();
-            List<CompletableFuture<Saving>> savings = new ArrayList<>();
-            running.forEach(schedule -> savings.add(saveBy(schedule, row)));
-            if (all.stream()
-                    .noneMatch(
-                            schedule -> schedule.uri().equals(row.collection().uri()))) {
-                usedByJobs(row.collection()).ifPresent(used -> savings.add(saveTo(used.uri(), used.keyFile(), row)));
-            }
-            return Futures.all(savings)
-                    .thenCompose(each -> call.giveUp() || each.stream().allMatch(Saving::done)
-                            ? stopBackups(running, row).thenApply(_ -> new Saving(true, 0))
-                            : completedFuture(new Saving(
-                                    false,
-                                    each.stream().mapToLong(Saving::progress).sum())));
-        });
+        return new StandbyUsers(term.leader())
+                .doubt()
+                .thenCompose(_ -> schedules())
+                .thenCompose(all -> {
+                    List<ScheduleInfo> running =
+                            all.stream().filter(schedule -> !schedule.paused()).toList();
+                    List<CompletableFuture<Saving>> savings = new ArrayList<>();
+                    running.forEach(schedule -> savings.add(saveBy(schedule, row)));
+                    if (all.stream()
+                            .noneMatch(schedule ->
+                                    schedule.uri().equals(row.collection().uri()))) {
+                        usedByJobs(row.collection())
+                                .ifPresent(used -> savings.add(saveTo(used.uri(), used.keyFile(), row)));
+                    }
+                    return Futures.all(savings)
+                            .thenCompose(each -> call.giveUp() || each.stream().allMatch(Saving::done)
+                                    ? stopBackups(running, row).thenApply(_ -> new Saving(true, 0))
+                                    : completedFuture(new Saving(
+                                            false,
+                                            each.stream()
+                                                    .mapToLong(Saving::progress)
+                                                    .sum())));
+                });
     }
 
     private CompletableFuture<Saving> saveBy(ScheduleInfo schedule, Departure row) {

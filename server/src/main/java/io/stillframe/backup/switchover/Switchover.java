@@ -10,6 +10,7 @@ import io.stillframe.backup.switchover.SwitchoverCalls.DescribeSite;
 import io.stillframe.backup.switchover.SwitchoverCalls.Estate;
 import io.stillframe.backup.switchover.SwitchoverCalls.FollowSuccessor;
 import io.stillframe.backup.switchover.SwitchoverCalls.HoldSwitchover;
+import io.stillframe.backup.switchover.SwitchoverCalls.KeepRelayed;
 import io.stillframe.backup.switchover.SwitchoverCalls.MatchRanges;
 import io.stillframe.backup.switchover.SwitchoverCalls.OpenStandby;
 import io.stillframe.backup.switchover.SwitchoverCalls.PauseSource;
@@ -265,10 +266,14 @@ public final class Switchover {
                         new PauseSource(attempt, from.fence(), to.self(), collection), Departures.PAUSE_MAX)
                 .thenCompose(paused -> {
                     begin(Step.RELAYING_THE_REST);
-                    CompletableFuture<Void> rest = passes.carryUpTo(paused.lastWrite(), Departures.PAUSE_MAX);
-                    // With nothing to load, the standby's death would go unnoticed until the source is closed for good.
-                    CompletableFuture<?> alive = target.persist(0, new HoldSwitchover(), Departures.PAUSE_MAX);
-                    return rest.thenCombine(alive, (_, _) -> paused);
+                    KeepRelayed keep = new KeepRelayed(
+                            passes.token(),
+                            from.id(),
+                            paused.lastWrite(),
+                            paused.estate().configuration());
+                    return passes.carryUpTo(paused.lastWrite(), Departures.PAUSE_MAX)
+                            .thenCompose(_ -> target.ask(keep, Departures.PAUSE_MAX))
+                            .thenApply(_ -> paused);
                 })
                 .thenCompose(paused -> {
                     begin(Step.COMMITTING);

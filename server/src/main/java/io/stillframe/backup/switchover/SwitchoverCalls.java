@@ -101,6 +101,9 @@ final class SwitchoverCalls {
 
     record Paused(long lastWrite, Estate estate) {}
 
+    /** Before the source may commit, the standby is told that the pass with this token has ended at {@code asOf}. */
+    record KeepRelayed(long token, String source, long asOf, Configuration configuration) implements Call<Call.Ok> {}
+
     record ResumeSource(long attempt) implements Call<Call.Ok> {}
 
     record CommitMove(long attempt, Successor to, long lastWrite) implements Call<Call.Ok> {}

@@ -12,6 +12,7 @@ import io.stillframe.backup.switchover.SwitchoverCalls.DescribeSite;
 import io.stillframe.backup.switchover.SwitchoverCalls.EndRelay;
 import io.stillframe.backup.switchover.SwitchoverCalls.FollowSuccessor;
 import io.stillframe.backup.switchover.SwitchoverCalls.HoldSwitchover;
+import io.stillframe.backup.switchover.SwitchoverCalls.KeepRelayed;
 import io.stillframe.backup.switchover.SwitchoverCalls.LoadRelayed;
 import io.stillframe.backup.switchover.SwitchoverCalls.MatchRanges;
 import io.stillframe.backup.switchover.SwitchoverCalls.OpenStandby;
@@ -74,6 +75,7 @@ public final class SwitchoverService {
         cluster.forwardToLeader(HoldSwitchover.class, Role.ADMIN);
         cluster.forwardToLeader(EndRelay.class, Role.ADMIN);
         cluster.forwardToLeader(PauseSource.class, Role.ADMIN);
+        cluster.forwardToLeader(KeepRelayed.class, Role.ADMIN);
         cluster.forwardToLeader(ResumeSource.class, Role.ADMIN);
         cluster.forwardToLeader(CommitMove.class, Role.ADMIN);
         cluster.forwardToLeader(OpenStandby.class, Role.ADMIN);
@@ -101,6 +103,7 @@ public final class SwitchoverService {
         Stream.of(
                         PauseSource.class,
                         Paused.class,
+                        KeepRelayed.class,
                         CommitMove.class,
                         OpenStandby.class,
                         Birth.class,

@@ -4,7 +4,8 @@
  *
  * <ol>
  *   <li>It relays changes in passes, until a pass is short.
- *   <li>The source pauses, and one more pass brings the standby up to the source's last write.
+ *   <li>The source pauses, and one more pass brings the standby up to the source's last write. The standby commits that it has
+ *       reached that time, so it has every write however it is opened.
  *   <li>The source commits that it has moved. Before that it goes on by itself after a few seconds, and afterwards never.
  *   <li>The standby opens.
  *   <li>The source saves its last writes, the new source takes the schedules over, and the former one follows it.

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -172,8 +173,9 @@ final class JobLeader implements MetaLeader {
     }
 
     @Override
-    public CompletableFuture<?> inheritUsers(SortedMap<String, User> users) {
-        return cluster.ask(() -> control.answerJob(new UserCommands.InheritUsers(users)));
+    public CompletableFuture<Void> changeUsers(Consumer<SortedMap<String, User>> change, boolean alwaysWaits) {
+        return cluster.ask(() -> control.answerJob(new UserCommands.ChangeUsers(change, alwaysWaits)))
+                .thenAccept(_ -> {});
     }
 
     @Override

@@ -25,7 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Changes the named users. They are part of the settings, and so reach each node with the answer to its report. A change
@@ -44,7 +46,7 @@ final class UserCommands {
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
     /** Goes only from one of the leader's loops to the other. */
-    record InheritUsers(SortedMap<String, User> users) implements Call<UserChanged> {}
+    record ChangeUsers(Consumer<SortedMap<String, User>> change, boolean alwaysWaits) implements Call<UserChanged> {}
 
     private final Loop loop;
     private final Leader leader;
@@ -73,7 +75,7 @@ final class UserCommands {
     void register() {
         leader.handle(SetUser.class, this::set);
         leader.handle(RevokeUser.class, this::revoke);
-        leader.handle(InheritUsers.class, this::inherit);
+        leader.handle(ChangeUsers.class, this::changeAll);
         leader.handle(Internal.CompareSettings.class, call -> {
             anyRenewedNanos = loop.nanoTime();
             Settings current = leader.settings();
@@ -109,16 +111,24 @@ final class UserCommands {
         return change(leader.settings().withUser(name, User.REVOKED));
     }
 
-    /** A revocation here stands, since that user's certificates may be in the wrong hands. */
-    private CompletableFuture<UserChanged> inherit(InheritUsers call) {
+    private CompletableFuture<UserChanged> changeAll(ChangeUsers call) {
         Settings next = leader.settings();
-        for (Map.Entry<String, User> user : call.users().entrySet()) {
+        SortedMap<String, User> wanted = new TreeMap<>(next.users());
+        call.change().accept(wanted);
+        boolean waits = call.alwaysWaits();
+        for (Map.Entry<String, User> user : wanted.entrySet()) {
             User own = next.users().get(user.getKey());
-            if (!user.getValue().equals(own) && !User.REVOKED.equals(own)) {
+            if (!user.getValue().equals(own)) {
+                waits |= own == null
+                        || !own.withDoubt(false).equals(user.getValue().withDoubt(false));
                 next = next.withUser(user.getKey(), user.getValue());
             }
         }
-        return next.equals(leader.settings()) ? completedFuture(new UserChanged(List.of())) : change(next);
+        if (waits) {
+            return change(next);
+        }
+        return (next.equals(leader.settings()) ? CompletableFuture.allOf() : leader.change(next))
+                .thenApply(_ -> new UserChanged(List.of()));
     }
 
     private CompletableFuture<UserChanged> change(Settings next) {
