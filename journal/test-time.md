@@ -12,7 +12,7 @@
 
 ## What changed
 
-- Formatting and lint run in a copy, beside the first tests. The fault test and Spring Boot run beside `cli`.
+- Formatting and lint run in a copy, beside the first tests. Spring Boot runs beside `cli`.
 - `server` has 16 forks, and the longest classes run eight of their tests at once. Those begin early, since the order is now fixed.
 - A fork's parallel streams have eight threads, where they had 32.
 - The forks of `server`, and `bench/simulate`, inline less.
@@ -42,6 +42,7 @@ With less inlining the optimising compiler is done sooner, so the seeds spend le
 |---|---|
 | `cli` beside `server` | The simulations take every core. A node runs its backups at a low priority, and reports a shortage of CPU, so tests of real clusters would fail now and then. `nice` does not prevent that |
 | The same, on cores of their own | By the sums above, `cli` would need half the machine for six minutes, which is no sooner than one after the other |
+| The fault test beside `cli` | It would save 90 s. Tried on four overloaded cores, its backups were starved and failed, so it keeps the machine to itself |
 | A fork for each class | It would pay for the compiler 400 times |
 | Surefire's `balanced` order | It needs the times of an earlier run, and CI starts from a fresh clone |
 | All classes concurrent in one process | It would compile once, but some tests replace `System.err` or measure the process |
