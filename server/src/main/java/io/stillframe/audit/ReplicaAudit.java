@@ -175,20 +175,22 @@ public final class ReplicaAudit implements AutoCloseable {
 
     /** Gives the bytes that this node scanned. */
     private CompletableFuture<Long> compareNextPage() {
-        Ranges.LeaseTime leases = ranges.leaseTime();
         if (inquest != null) {
-            return goOn(inquest, leases);
+            return goOn(inquest, ranges.nextLease(inquest.lead));
         }
         Span uncompared = firstComparison.next();
         if (uncompared != null) {
-            return compareFirstTime(uncompared, leases);
+            return compareFirstTime(uncompared, ranges.nextLease(uncompared.start()));
         }
-        Span asked = wanted == null ? sampling.next(key -> ledRange(key, leases) != null) : null;
-        return asked == null ? walkOn(leases) : sample(asked, leases);
+        Span asked = wanted == null ? sampling.next(this::isLed) : null;
+        return asked == null ? walkOn() : sample(asked, ranges.nextLease(asked.start()));
     }
 
     private CompletableFuture<Long> sample(Span asked, Ranges.LeaseTime leases) {
-        RangeDescriptor range = requireNonNull(ledRange(asked.start(), leases));
+        RangeDescriptor range = ledRange(asked.start(), leases);
+        if (range == null) {
+            return completedFuture(0L);
+        }
         Span span = asked.intersect(range.span());
         long asOf = sampling.timeFor(span.start(), leases.timestamp());
         return Futures.attempt(() -> compareWithMajority(range, span, asOf))
@@ -204,9 +206,10 @@ public final class ReplicaAudit implements AutoCloseable {
                 .thenApply(ComparedPage::scannedBytes);
     }
 
-    private CompletableFuture<Long> walkOn(Ranges.LeaseTime leases) {
+    private CompletableFuture<Long> walkOn() {
         next = wanted == null ? next : wanted;
         wanted = null;
+        Ranges.LeaseTime leases = next == null ? leasesForStart() : ranges.nextLease(next);
         Key start = leases.spans().isEmpty() ? null : nextLedKey(leases.spans());
         RangeDescriptor range = start == null ? null : ledRange(start, leases);
         if (start == null || range == null) {
@@ -238,6 +241,15 @@ public final class ReplicaAudit implements AutoCloseable {
                     }
                 })
                 .thenApply(ComparedPage::scannedBytes);
+    }
+
+    private Ranges.LeaseTime leasesForStart() {
+        Ranges.LeaseTime first = ranges.nextLease(Key.EMPTY);
+        return first.spans().isEmpty() ? first : ranges.leaseTime();
+    }
+
+    private boolean isLed(Key key) {
+        return ledRange(key, ranges.nextLease(key)) != null;
     }
 
     /** A walk can take weeks, so after a restart it begins anywhere, or the last ranges would never have their turn. */
@@ -304,7 +316,7 @@ public final class ReplicaAudit implements AutoCloseable {
 
     /** A voter may have discarded a restore's rows. Only the leaseholder is sure to know of that by now. */
     private ComparedPage requireTrue(ComparedPage page) {
-        if (page.differs() && ledRange(page.span().start(), ranges.leaseTime()) == null) {
+        if (page.differs() && !isLed(page.span().start())) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, "the lease has moved");
         }
         hasher.requireKept(page.span(), page.asOf());
@@ -378,7 +390,7 @@ public final class ReplicaAudit implements AutoCloseable {
     }
 
     private CompletableFuture<Call.Ok> lookAt(LookAt call) {
-        if (ledRange(call.key(), ranges.leaseTime()) != null) {
+        if (isLed(call.key())) {
             wanted = call.key();
         }
         return completedFuture(new Call.Ok());

@@ -149,7 +149,7 @@ final class Services implements AgentConfig.Host {
 
     /** Any one lease can tell the time, so other nodes are asked only if this one holds none. */
     private CompletableFuture<Long> present() {
-        return Futures.on(agent.loop(), ranges().presentOfLeases())
+        return Futures.on(agent.loop(), ranges().presentOfLeases(agent.loop()))
                 .thenCompose(time ->
                         time.spans().isEmpty() ? agent.now() : CompletableFuture.completedFuture(time.timestamp()));
     }

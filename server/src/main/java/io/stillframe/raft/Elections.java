@@ -73,7 +73,7 @@ final class Elections {
     }
 
     void tick() {
-        if (host.nanoTime() - standAtNanos >= 0) {
+        if (host.nanoTime() - standAtNanos >= 0 && host.mayCampaign()) {
             onElectionTimeout();
         }
     }

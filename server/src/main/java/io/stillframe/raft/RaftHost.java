@@ -38,6 +38,11 @@ public interface RaftHost extends Tuning {
         return false;
     }
 
+    /** Whether it is this group's turn to try for a leader. If not, the host ticks it again when that comes. */
+    default boolean mayCampaign() {
+        return true;
+    }
+
     /** Whether the link to this node has room for more entries. */
     boolean hasRoomFor(int node);
 

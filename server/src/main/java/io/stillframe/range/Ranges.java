@@ -8,8 +8,10 @@ import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.peer.PeerFrame;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +52,11 @@ public interface Ranges {
     /** The spans whose leases this node holds, and a timestamp at or after every write logged in them. Show it to no client. */
     LeaseTime leaseTime();
 
-    /** The same with "now", once no write can ever be stamped at or below that. It has no spans if the node cannot tell the time. */
-    CompletableFuture<LeaseTime> presentOfLeases();
+    /** The same for one lease, without a look at all: the key's, or else the next in key order, or else the first. */
+    LeaseTime nextLease(Key key);
+
+    /** Like {@link #leaseTime}, with "now", once no write can ever be stamped at or below that. It has no spans if the node cannot tell the time. */
+    CompletableFuture<LeaseTime> presentOfLeases(Executor callersLoop);
 
     /** Which of this node's leases may have versions in {@code (from, to]}. It logs nothing. */
     CompletableFuture<Activity> activity(long from, long to);
@@ -62,11 +67,14 @@ public interface Ranges {
      */
     CompletableFuture<List<Route>> change(long rangeId, RangeChange change);
 
-    /** Every replica on this node, the metadata group's included. */
+    /** Every replica on this node, the metadata group's included. Many are not all seen at the same moment. */
     CompletableFuture<List<ReplicaStatus>> replicas();
 
-    /** The requests that the present replicas have had. It is only an estimate, but far cheaper than listing them. */
-    long requestCount();
+    /**
+     * Gives the reader, in slices, the replicas that may have changed or had more than a little load since the last call, the watched
+     * ranges' replicas, and a few others in turn. Only one caller may use this, and once at a time.
+     */
+    CompletableFuture<Void> listChanges(Collection<Long> watched, Consumer<ReplicaChanges> reader);
 
     /** Of about the last second. */
     ApplyDelays applyDelays();

@@ -87,7 +87,7 @@ class LeaseTest {
 
     @Test
     void norDoesItTellTheTimeForItsFormerKeys() {
-        assertThat(cluster.await(replaceInAHiddenPause().ranges.presentOfLeases())
+        assertThat(cluster.await(replaceInAHiddenPause().ranges.presentOfLeases(Runnable::run))
                         .spans())
                 .isEmpty();
     }

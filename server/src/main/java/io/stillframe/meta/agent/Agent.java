@@ -397,7 +397,7 @@ public final class Agent implements Cluster, AutoCloseable {
             if (call.forBackup()) {
                 config.store().expectBackup();
             }
-            return Futures.on(loop(), ranges.presentOfLeases());
+            return Futures.on(loop(), ranges.presentOfLeases(loop()));
         });
     }
 

@@ -17,7 +17,7 @@ final class RangeGauge {
     /** Writing this many bytes counts as much as one request. */
     private static final int BYTES_PER_REQUEST = 4096;
 
-    private static final long WINDOW_NANOS = Duration.ofMillis(800).toNanos();
+    static final long WINDOW_NANOS = Duration.ofMillis(800).toNanos();
     private static final long RESIZE_WRITTEN_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long RESIZE_IDLE_NANOS = Duration.ofMinutes(5).toNanos();
 
@@ -28,6 +28,7 @@ final class RangeGauge {
     private boolean settling;
     private final LoadSplitter splitter = new LoadSplitter();
     private ReplicaStatus status;
+
     private long windowStartNanos;
     private long windowStartWork;
     private long load;
@@ -69,6 +70,7 @@ final class RangeGauge {
     RangeGauge(ReplicaStatus status, long nowNanos) {
         this.status = status;
         startNanos = nowNanos;
+
         windowStartNanos = nowNanos;
         windowStartWork = work();
     }
@@ -81,8 +83,13 @@ final class RangeGauge {
         return load;
     }
 
-    boolean hasLagging() {
-        return !status.lagging().isEmpty();
+    long rangeId() {
+        return status.route().range().id();
+    }
+
+    /** Whether nothing about it will change until its replica does. */
+    boolean isAtRest() {
+        return load == 0 && !settling && work() == windowStartWork;
     }
 
     boolean isSettling() {
@@ -91,13 +98,13 @@ final class RangeGauge {
 
     void update(ReplicaStatus next, long nowNanos, long loadMax, long bytesMax) {
         status = next;
-        settling = hasLagging() && nowNanos - startNanos < SETTLING_NANOS;
+        settling = !next.lagging().isEmpty() && nowNanos - startNanos < SETTLING_NANOS;
         long elapsedNanos = nowNanos - windowStartNanos;
         if (elapsedNanos < WINDOW_NANOS) {
             return;
         }
-        long rate = Math.max(0, Math.round((work() - windowStartWork) * 1e9 / elapsedNanos));
-        load = load == 0 ? rate : (load + rate) / 2;
+        long rate = rateOf(work() - windowStartWork, elapsedNanos);
+        load = smoothed(load, rate);
         windowStartNanos = nowNanos;
         windowStartWork = work();
         if (rate > loadMax) {
@@ -108,11 +115,19 @@ final class RangeGauge {
         }
     }
 
+    static long rateOf(long work, long nanos) {
+        return Math.max(0, Math.round(work * 1e9 / nanos));
+    }
+
+    static long smoothed(long load, long rate) {
+        return load == 0 ? rate : (load + rate) / 2;
+    }
+
     /** What only the application can mend, in words that follow the node's name. */
     @Nullable
     String warning() {
         String obstacle = splitter.obstacle();
-        long id = status.route().range().id();
+        long id = rangeId();
         if (obstacle != null) {
             return "serves " + load + " requests a second for range " + id + ": " + obstacle;
         }
@@ -156,7 +171,7 @@ final class RangeGauge {
     }
 
     /** A restore's rows are no load. Placement would move the very ranges that they are going to, and stop their parcels. */
-    private long work() {
+    long work() {
         return status.requests() + (status.writtenBytes() - status.restoredBytes()) / BYTES_PER_REQUEST;
     }
 

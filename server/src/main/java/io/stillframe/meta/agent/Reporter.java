@@ -5,7 +5,7 @@ import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.ReportPeriod;
 import io.stillframe.protocol.ErrorCode;
-import io.stillframe.range.ReplicaStatus;
+import io.stillframe.range.ReplicaChanges;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -24,16 +24,11 @@ final class Reporter {
 
     private static final int TIMEOUT_PERIODS = 2;
 
-    /** Listing the replicas takes the range loop's time, so a node with many of them hurries less. */
+    /** Listing replicas takes the range loop's time, so a node with many that change hurries less. */
     private static final long REST_NANOS_PER_REPLICA = 40_000;
 
     /** However many nodes have news, the leader then gets about 2,000 reports a second at most. */
     private static final long REST_NANOS_PER_NODE = 500_000;
-
-    /** An idle node with thousands of replicas lists them only for every few reports. */
-    private static final long IDLE_LIST_NANOS_PER_REPLICA = 4_000_000;
-
-    private static final long IDLE_LIST_NANOS_MAX = Duration.ofSeconds(16).toNanos();
 
     private final AgentConfig config;
     private final LeaderLink link;
@@ -53,9 +48,7 @@ final class Reporter {
     private boolean reporting;
     private long lastReportNanos;
     private long restNanos;
-    private long nextListNanos;
-    private long reportedRequests;
-    private long digest;
+    private int listed;
     private long term;
     private long heardThrough;
 
@@ -118,22 +111,26 @@ final class Reporter {
             }
             return;
         }
-        long requests = config.ranges().requestCount();
-        boolean list = urgent
-                || undelivered
-                || requests != reportedRequests
-                || gauges.load() > 0
-                || gauges.hasLagging()
-                || nowNanos - nextListNanos >= 0;
-        reportedRequests = requests;
         reporting = true;
         urgent = false;
         lastReportNanos = nowNanos;
         CompletableFuture<Void> ended = nextReport;
         nextReport = new CompletableFuture<>();
-        CompletableFuture<?> sent =
-                list ? Futures.on(config.loop(), config.ranges().replicas()).thenCompose(this::report) : send();
-        await(sent).thenRun(() -> ended.complete(null));
+        await(list().thenCompose(_ -> report())).thenRun(() -> ended.complete(null));
+    }
+
+    private CompletableFuture<Void> list() {
+        listed = 0;
+        List<Long> watched = gauges.beginListing(config.roster().settings());
+        return Futures.on(
+                config.loop(),
+                config.ranges().listChanges(watched, changes -> config.loop().execute(() -> take(changes))));
+    }
+
+    private void take(ReplicaChanges changes) {
+        listed += changes.present().size();
+        gauges.update(changes);
+        retirer.update(changes);
     }
 
     private CompletableFuture<?> await(CompletableFuture<?> sent) {
@@ -150,16 +147,12 @@ final class Reporter {
         });
     }
 
-    private CompletableFuture<Void> report(List<ReplicaStatus> replicas) {
+    private CompletableFuture<Void> report() {
         restNanos = Math.min(
                 ReportPeriod.LEAST_NANOS,
-                Math.max(
-                        replicas.size() * REST_NANOS_PER_REPLICA,
-                        config.roster().size() * REST_NANOS_PER_NODE));
-        gauges.update(replicas, config.roster().settings());
-        nextListNanos = lastReportNanos + Math.min(IDLE_LIST_NANOS_MAX, replicas.size() * IDLE_LIST_NANOS_PER_REPLICA);
-        digest = Retirer.digest(replicas);
-        return send().thenAccept(news -> retirer.check(replicas, news.expectedReplicas()));
+                Math.max(listed * REST_NANOS_PER_REPLICA, config.roster().size() * REST_NANOS_PER_NODE));
+        gauges.endListing();
+        return send().thenAccept(news -> retirer.check(news.expectedReplicas()));
     }
 
     private CompletableFuture<Internal.News> send() {
@@ -176,7 +169,7 @@ final class Reporter {
                 saved.membersVersion(),
                 saved.settings().version(),
                 figures.apply(gauges.load()),
-                digest,
+                retirer.digest(),
                 ranges.changed(),
                 new Internal.Condition(
                         ranges.run(),

@@ -10,15 +10,18 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.Ranges;
+import io.stillframe.range.ReplicaChanges;
 import io.stillframe.range.ReplicaStatus;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +31,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Retirer {
     private static final Knob CHECKED_AT_ONCE = Knob.limit("replicas checked at once", 256);
+    private static final int LEADERLESS_CHECKED_MAX = 256;
     private static final long ALL_PERIOD_NANOS = Duration.ofMinutes(5).toNanos();
     private static final long LEADERLESS_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Cluster cluster;
     private final Ranges ranges;
+    private final Set<Long> held = new HashSet<>();
+    private final Map<Long, Route> unled = new LinkedHashMap<>();
+
+    /** The one that was asked about longest ago comes first. */
+    private final SequencedMap<Long, Route> leaderless = new LinkedHashMap<>();
+
+    private long digest;
     private long allCheckedNanos;
     private long leaderlessCheckedNanos;
     private boolean checking;
@@ -44,36 +55,73 @@ final class Retirer {
         leaderlessCheckedNanos = allCheckedNanos;
     }
 
-    static long digest(List<ReplicaStatus> replicas) {
-        return replicas.stream()
-                .mapToLong(replica -> Holdings.digestOf(replica.route().range().id()))
-                .sum();
+    void update(ReplicaChanges changes) {
+        for (long id : changes.gone()) {
+            digest -= held.remove(id) ? Holdings.digestOf(id) : 0;
+            unled.remove(id);
+            leaderless.remove(id);
+        }
+        for (ReplicaStatus replica : changes.present()) {
+            Route route = replica.route();
+            long id = route.range().id();
+            digest += held.add(id) ? Holdings.digestOf(id) : 0;
+            keepIf(!replica.leading(), route, unled);
+            keepIf(!replica.leading() && route.leader() == RangeDescriptor.NO_NODE, route, leaderless);
+        }
     }
 
-    /** {@code expected} is the directory's list of this node's replicas, or null if it agrees with them. */
-    void check(List<ReplicaStatus> replicas, @Nullable List<Long> expected) {
+    private static void keepIf(boolean wanted, Route route, Map<Long, Route> routes) {
+        if (wanted) {
+            routes.put(route.range().id(), route);
+        } else {
+            routes.remove(route.range().id());
+        }
+    }
+
+    /** Of the ids of this node's replicas. */
+    long digest() {
+        return digest;
+    }
+
+    /** {@code expected} is the directory's list of this node's replicas, or null if it has sent none. */
+    void check(@Nullable List<Long> expected) {
         if (checking) {
             return;
         }
         long nowNanos = cluster.loop().nanoTime();
-        boolean all = nowNanos - allCheckedNanos > ALL_PERIOD_NANOS;
-        boolean leaderless = nowNanos - leaderlessCheckedNanos > LEADERLESS_PERIOD_NANOS;
-        allCheckedNanos = all ? nowNanos : allCheckedNanos;
-        leaderlessCheckedNanos = leaderless ? nowNanos : leaderlessCheckedNanos;
-        Set<Long> listed = expected == null ? null : new HashSet<>(expected);
-        List<Route> suspects = replicas.stream()
-                .filter(replica -> !replica.leading())
-                .map(ReplicaStatus::route)
-                .filter(route -> all
-                        || (leaderless && route.leader() == RangeDescriptor.NO_NODE)
-                        || (listed != null && !listed.contains(route.range().id())))
-                .toList();
+        if (nowNanos - allCheckedNanos > ALL_PERIOD_NANOS) {
+            allCheckedNanos = nowNanos;
+            checkAll(List.copyOf(unled.values()));
+            return;
+        }
+        Set<Route> suspects = new LinkedHashSet<>();
+        if (expected != null) {
+            Set<Long> listed = new HashSet<>(expected);
+            unled.forEach((id, route) -> {
+                if (!listed.contains(id)) {
+                    suspects.add(route);
+                }
+            });
+        }
+        if (nowNanos - leaderlessCheckedNanos > LEADERLESS_PERIOD_NANOS) {
+            leaderlessCheckedNanos = nowNanos;
+            suspects.addAll(nextLeaderless());
+            suspects.addAll(ranges.remnants());
+        }
+        checkAll(List.copyOf(suspects));
+    }
+
+    /** When a zone is lost, a third of all replicas have no leader for a moment. So they take turns. */
+    private List<Route> nextLeaderless() {
+        List<Route> next =
+                leaderless.values().stream().limit(LEADERLESS_CHECKED_MAX).toList();
+        next.forEach(route -> leaderless.putLast(route.range().id(), route));
+        return next;
+    }
+
+    private void checkAll(List<Route> suspects) {
         checking = true;
-        ask(leaderless
-                        ? Stream.concat(suspects.stream(), ranges.remnants().stream())
-                                .toList()
-                        : suspects)
-                .whenComplete((_, _) -> checking = false);
+        ask(suspects).whenComplete((_, _) -> checking = false);
     }
 
     private CompletableFuture<Void> ask(List<Route> suspects) {

@@ -28,6 +28,7 @@ import io.stillframe.range.Ranges;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that the metadata leader answers, from nodes and from operators. */
 public final class LeaderCalls {
     private static final Duration NUDGE_TIMEOUT = Duration.ofSeconds(1);
+    private static final long LIST_GAP_NANOS_PER_REPLICA = 400_000;
 
     /** Goes only from one of the leader's loops to the other. */
     record InheritSettings(SortedMap<String, String> values, boolean forGood) implements Call<Call.Ok> {}
@@ -56,6 +58,7 @@ public final class LeaderCalls {
     private final AddressClaims claims;
     private final UserCommands users;
     private final boolean singleNode;
+    private final Map<Integer, Long> nextListNanos = new HashMap<>();
 
     public LeaderCalls(
             Cluster cluster, Leader leader, Founding founding, Ranges ranges, RpcCaller caller, boolean singleNode) {
@@ -198,14 +201,26 @@ public final class LeaderCalls {
         leader.upgrade.hear(report);
         ranges.observe(report.clock());
         leader.fitness.hear(report, leader.catalog.hear(report.ranges()));
-        Holdings expected = directory.holdings(report.node());
+
         return new Internal.News(
                 leader.term(),
                 ranges.now(),
                 leader.durableGcThreshold(),
                 view(report.membersVersion(), report.settingsVersion()),
-                expected.digest() == report.replicaDigest() ? null : List.copyOf(expected.rangeIds()),
+                expectedReplicas(report),
                 leader.catalog.survey.heardThrough(report.ranges()));
+    }
+
+    /** While ranges split or move, every report differs from the directory. A node with many is then told only now and then. */
+    private @Nullable List<Long> expectedReplicas(Internal.Report report) {
+        Holdings expected = directory.holdings(report.node());
+        long nowNanos = cluster.loop().nanoTime();
+        if (expected.digest() == report.replicaDigest()
+                || nowNanos - nextListNanos.getOrDefault(report.node(), nowNanos) < 0) {
+            return null;
+        }
+        nextListNanos.put(report.node(), nowNanos + expected.rangeIds().size() * LIST_GAP_NANOS_PER_REPLICA);
+        return List.copyOf(expected.rangeIds());
     }
 
     /** For a node that has these versions. It ignores settings that are no newer than its own, which can be large. */

@@ -4,11 +4,12 @@ import io.stillframe.mvcc.ExpiryGuard;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.replica.Replica;
-import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaWalk;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,23 +28,24 @@ public final class ExpiryHorizon implements ExpiryGuard {
 
     private record Reach(Span span, long timestamp) {}
 
-    private final ReplicaTable replicas;
+    private final ReplicaWalk walk;
     private final Store store;
     private final Flusher flusher;
     private final Map<Replica, Reach> flushed = new ConcurrentHashMap<>();
     private final Map<Replica, Reach> flushing = new HashMap<>();
     private final Queue<Replica> unsealed = new ArrayDeque<>();
     private volatile boolean wanted;
+    private boolean surveying;
 
-    public ExpiryHorizon(ReplicaTable replicas, Store store, Flusher flusher) {
-        this.replicas = replicas;
+    public ExpiryHorizon(ReplicaWalk walk, Store store, Flusher flusher) {
+        this.walk = walk;
         this.store = store;
         this.flusher = flusher;
     }
 
     @Override
     public boolean mayCollect(Key key, long deadline) {
-        Replica replica = replicas.floor(key);
+        Replica replica = walk.replicas().floor(key);
         Reach reach = replica == null ? null : flushed.get(replica);
         if (reach != null && deadline <= reach.timestamp() && reach.span().contains(key)) {
             return true;
@@ -59,7 +61,7 @@ public final class ExpiryHorizon implements ExpiryGuard {
     }
 
     public void tick() {
-        if (wanted && unsealed.isEmpty()) {
+        if (wanted && !surveying && unsealed.isEmpty()) {
             wanted = false;
             survey(store.gcThreshold());
         }
@@ -69,18 +71,32 @@ public final class ExpiryHorizon implements ExpiryGuard {
     }
 
     private void survey(long threshold) {
-        flushed.keySet().removeIf(Replica::isGone);
-        for (Replica replica : replicas.inKeyOrder()) {
-            if (!replica.hasData() || hasFlushed(replica, threshold) || flushing.containsKey(replica)) {
-                continue;
-            }
-            Reach applied = new Reach(replica.shape().span(), replica.view().appliedAt());
-            if (applied.timestamp() < threshold) {
-                unsealed.add(replica);
-            } else {
-                flushing.put(replica, applied);
-                flusher.whenFlushed(() -> onFlushed(replica, applied));
-            }
+        surveying = true;
+        walk.each(
+                List.copyOf(flushed.keySet()),
+                this::forgetIfGone,
+                () -> walk.all(replica -> survey(replica, threshold), () -> surveying = false));
+    }
+
+    private void forgetIfGone(Replica replica) {
+        if (replica.isGone()) {
+            flushed.remove(replica);
+        }
+    }
+
+    private void survey(Replica replica, long threshold) {
+        if (!replica.descriptor().holdsKeys()
+                || !replica.hasData()
+                || hasFlushed(replica, threshold)
+                || flushing.containsKey(replica)) {
+            return;
+        }
+        Reach applied = new Reach(replica.shape().span(), replica.view().appliedAt());
+        if (applied.timestamp() < threshold) {
+            unsealed.add(replica);
+        } else {
+            flushing.put(replica, applied);
+            flusher.whenFlushed(() -> onFlushed(replica, applied));
         }
     }
 

@@ -4,7 +4,7 @@ import io.stillframe.environment.Knob;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
-import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaWalk;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
@@ -37,7 +37,7 @@ public final class Flusher {
     private record Mark(Replica replica, RangeState state, long appliedIndex) {}
 
     private final LocalNode node;
-    private final ReplicaTable replicas;
+    private final ReplicaWalk walk;
     private final Store store;
     private final Wal wal;
     private final ReplicaScheduler scheduler;
@@ -52,14 +52,14 @@ public final class Flusher {
 
     public Flusher(
             LocalNode node,
-            ReplicaTable replicas,
+            ReplicaWalk walk,
             Store store,
             Wal wal,
             ReplicaScheduler scheduler,
             LogRoom room,
             LogHolds logHolds) {
         this.node = node;
-        this.replicas = replicas;
+        this.walk = walk;
         this.store = store;
         this.wal = wal;
         this.scheduler = scheduler;
@@ -90,27 +90,38 @@ public final class Flusher {
         flushedNanos = node.loop().nanoTime();
         List<Runnable> tasks = waiting;
         waiting = new ArrayList<>();
-        List<Mark> marks = replicas.all().stream()
-                .map(replica -> new Mark(replica, replica.state(), replica.appliedIndex()))
-                .toList();
-        worker.execute(() -> {
-            store.flush();
-            node.loop().execute(() -> onFlushed(marks, tasks));
-        });
+        List<Mark> marks = new ArrayList<>();
+        walk.all(
+                replica -> {
+                    if (replica.appliedIndex() > replica.releasedIndex()) {
+                        marks.add(new Mark(replica, replica.state(), replica.appliedIndex()));
+                    }
+                },
+                () -> flushStore(marks, tasks));
     }
 
-    private void onFlushed(List<Mark> marks, List<Runnable> tasks) {
+    private void flushStore(List<Mark> marks, List<Runnable> tasks) {
+        if (!scheduler.isStopped()) {
+            worker.execute(() -> {
+                store.flush();
+                node.loop().execute(() -> walk.each(marks, this::release, () -> onReleased(tasks)));
+            });
+        }
+    }
+
+    private void release(Mark mark) {
+        Replica replica = mark.replica();
+        // A stalled one may have to start again from its leader's baseline, which is a little before the stall.
+        if (!scheduler.isStopped() && !replica.isGone() && replica.state() == mark.state() && !replica.isStalled()) {
+            replica.releaseLogThrough(Math.min(mark.appliedIndex(), logHolds.droppableThrough(replica)));
+        }
+    }
+
+    private void onReleased(List<Runnable> tasks) {
         flushing = false;
         room.onFlushed(flushed);
         if (scheduler.isStopped()) {
             return;
-        }
-        for (Mark mark : marks) {
-            Replica replica = mark.replica();
-            // A stalled one may have to start again from its leader's baseline, which is a little before the stall.
-            if (!replica.isGone() && replica.state() == mark.state() && !replica.isStalled()) {
-                replica.releaseLogThrough(Math.min(mark.appliedIndex(), logHolds.droppableThrough(replica)));
-            }
         }
         tasks.forEach(Runnable::run);
         if (node.loop().nanoTime() - checkpointNanos > node.valueOf(CHECKPOINT_GAP)) {

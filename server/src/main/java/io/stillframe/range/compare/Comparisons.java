@@ -41,6 +41,9 @@ public final class Comparisons {
 
     private static final int VISITS_PER_TICK_MIN = 64;
 
+    /** After a restart all replicas are compared, which must not crowd out requests. */
+    private static final int VISITS_PER_TICK_MAX = 256;
+
     /**
      * How long a copy waits while no majority logs entries without its target. A new leader needs a moment to find that one
      * does, but must begin the copy before it gives up for want of a lease.
@@ -91,7 +94,8 @@ public final class Comparisons {
     }
 
     public void onApplied(Replica replica, Applied result) {
-        if (takesPart(replica)) {
+        boolean isKnownRight = replica.appliedHash() != 0 && replica.isConfirmed() && !unsettled.containsKey(replica);
+        if (takesPart(replica) && !isKnownRight) {
             Comparison comparison =
                     of(replica, replica.appliedIndex() - result.outcomes().size());
             comparison.witness.onApplied(result);
@@ -188,7 +192,7 @@ public final class Comparisons {
     public void tick() {
         choices.tick();
         uncompared.tick();
-        int visits = Math.max(VISITS_PER_TICK_MIN, unsettled.size() / TICKS_PER_TURN);
+        int visits = Math.clamp(unsettled.size() / TICKS_PER_TURN, VISITS_PER_TICK_MIN, VISITS_PER_TICK_MAX);
         for (int left = Math.min(visits, unsettled.size()); left > 0; left--) {
             Comparison next = unsettled.firstEntry().getValue();
             unsettled.putLast(next.replica, next);

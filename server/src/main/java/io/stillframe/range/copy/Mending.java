@@ -11,19 +11,20 @@ import io.stillframe.range.compare.Comparisons;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
-import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaSets;
+import io.stillframe.range.replica.ReplicaWalk;
 import io.stillframe.range.reshape.LeaseShedder;
 import io.stillframe.range.reshape.Remnants;
 import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.Trust;
 import io.stillframe.storage.Store;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -39,8 +40,17 @@ public final class Mending {
 
     private static final int ASKED_AT_ONCE_MAX = 8;
 
+    private record Examined(Replica replica, RangeShape shape) {
+        Span span() {
+            return shape.span();
+        }
+    }
+
+    private record Findings(List<Examined> examined, Set<Span> spoilt) {}
+
     private final LocalNode node;
-    private final ReplicaTable replicas;
+    private final ReplicaWalk walk;
+    private final ReplicaSets sets;
     private final Remnants remnants;
     private final Store store;
     private final ReplicaScheduler scheduler;
@@ -58,7 +68,8 @@ public final class Mending {
 
     public Mending(
             LocalNode node,
-            ReplicaTable replicas,
+            ReplicaWalk walk,
+            ReplicaSets sets,
             Remnants remnants,
             Store store,
             ReplicaScheduler scheduler,
@@ -69,7 +80,8 @@ public final class Mending {
             Comparisons comparisons,
             Executor background) {
         this.node = node;
-        this.replicas = replicas;
+        this.walk = walk;
+        this.sets = sets;
         this.remnants = remnants;
         this.store = store;
         this.scheduler = scheduler;
@@ -95,8 +107,9 @@ public final class Mending {
     }
 
     public void tick() {
-        stalls.tick();
-        replicas.all().stream().filter(Replica::isStranded).toList().forEach(this::rescue);
+        List<Replica> ailing = sets.ailing();
+        stalls.tick(ailing);
+        ailing.stream().filter(Replica::isStranded).toList().forEach(this::rescue);
 
         boolean urgent = requested;
         requested = false;
@@ -121,24 +134,48 @@ public final class Mending {
 
     private void examine(boolean urgent) {
         examining = true;
-        Map<Replica, RangeShape> shapes = new LinkedHashMap<>();
-        Stream.concat(replicas.inKeyOrder().stream(), remnants.table.inKeyOrder().stream())
-                .sorted(Comparator.comparing(replica -> replica.start))
-                .filter(Replica::hasData)
-                .forEach(replica -> shapes.put(replica, replica.shape()));
-        List<Span> spans = shapes.values().stream().map(RangeShape::span).toList();
-        node.<Set<Span>>offLoop(background, () -> store.damagedAmong(spans), spoilt -> {
-            examining = false;
-            examinedNanos = node.loop().nanoTime();
+        List<Examined> all = new ArrayList<>();
+        Consumer<Replica> note = replica -> {
+            if (replica.hasData() && replica.descriptor().holdsKeys()) {
+                all.add(new Examined(replica, replica.shape()));
+            }
+        };
+        remnants.table.inKeyOrder().forEach(note);
+        walk.all(note, () -> {
             if (!scheduler.isStopped()) {
-                shapes.forEach((replica, shape) -> {
-                    if (replica.shape() == shape) {
-                        mark(replica, spoilt.contains(shape.span()));
-                    }
-                });
-                act(urgent);
+                node.offLoop(background, () -> findDamage(all), found -> onExamined(found, urgent));
             }
         });
+    }
+
+    /** Waits for the disk. Spans that were noted at different moments may overlap, after a merge. The first of them is asked about. */
+    private Findings findDamage(List<Examined> all) {
+        all.sort(Comparator.comparing(each -> each.replica().start));
+        List<Examined> apart = new ArrayList<>();
+        for (Examined each : all) {
+            if (apart.isEmpty() || !apart.getLast().span().overlaps(each.span())) {
+                apart.add(each);
+            }
+        }
+        return new Findings(
+                apart, store.damagedAmong(apart.stream().map(Examined::span).toList()));
+    }
+
+    private void onExamined(Findings found, boolean urgent) {
+        walk.each(
+                found.examined(),
+                each -> {
+                    if (each.replica().shape() == each.shape()) {
+                        mark(each.replica(), found.spoilt().contains(each.span()));
+                    }
+                },
+                () -> {
+                    examining = false;
+                    examinedNanos = node.loop().nanoTime();
+                    if (!scheduler.isStopped()) {
+                        act(urgent);
+                    }
+                });
     }
 
     /** An examination sees only confined damage. */
@@ -151,7 +188,7 @@ public final class Mending {
     }
 
     private void act(boolean urgent) {
-        List<Replica> unfit = replicas.all().stream()
+        List<Replica> unfit = sets.ailing().stream()
                 .filter(replica -> replica.isDamaged() || replica.trust() != Trust.TRUSTED)
                 .toList();
         List<Replica> damaged = unfit.stream().filter(Replica::isDamaged).toList();

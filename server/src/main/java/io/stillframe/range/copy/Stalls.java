@@ -64,11 +64,10 @@ public final class Stalls {
         }
     }
 
-    void tick() {
+    void tick(List<Replica> ailing) {
         long nowNanos = node.loop().nanoTime();
         readings.values().removeIf(done -> nowNanos - done.endNanos() > READING_HOLDS_NANOS);
-        List<Replica> stalled =
-                replicas.all().stream().filter(Replica::isStalled).toList();
+        List<Replica> stalled = ailing.stream().filter(Replica::isStalled).toList();
         room.setStalledBytes(stalled.stream().mapToLong(Stalls::keptBytes).sum());
         if (nowNanos - askedNanos >= ASK_GAP_NANOS) {
             askedNanos = nowNanos;

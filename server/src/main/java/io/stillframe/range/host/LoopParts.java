@@ -115,7 +115,7 @@ final class LoopParts implements Replica.Events {
 
         FlushPace pace = new FlushPace(loop);
         Function<Loop, ReplicaScheduler> newScheduler =
-                on -> new ReplicaScheduler(on, wal, pace, node.listener()::onLogDurable);
+                on -> new ReplicaScheduler(on, node, replicas, wal, pace, node.listener()::onLogDurable);
         ReplicaScheduler scheduler = newScheduler.apply(loop);
         health.watchLog(scheduler);
         PerLoop<RangeLoop> loops = newLoops(config, newScheduler);
@@ -126,8 +126,8 @@ final class LoopParts implements Replica.Events {
                 node, config.threads().writer(), config.threads().writers(), stored);
         baselines = new Baselines(node, shared.store, wal, writer, shared.room);
         LogHolds logHolds = new LogHolds(node, liveness, shared.room, baselines);
-        flusher = new Flusher(node, replicas, shared.store, wal, scheduler, shared.room, logHolds);
-        expiryHorizon = new ExpiryHorizon(replicas, shared.store, flusher);
+        flusher = new Flusher(node, shared.services.walk(), shared.store, wal, scheduler, shared.room, logHolds);
+        expiryHorizon = new ExpiryHorizon(shared.services.walk(), shared.store, flusher);
         parcels = new Parcels(node, replicas, shared.store, liveness, flusher);
 
         EarlyProbes earlyProbes = new EarlyProbes(loop);
@@ -192,7 +192,8 @@ final class LoopParts implements Replica.Events {
                 remnants);
         mending = new Mending(
                 node,
-                replicas,
+                shared.services.walk(),
+                shared.services.sets(),
                 remnants,
                 shared.store,
                 scheduler,
@@ -234,7 +235,7 @@ final class LoopParts implements Replica.Events {
                 shared.room,
                 confirmations);
         requests = new Transactions(services, replicas, ofOneRange, shared.store, writer, config.courier());
-        leases = new HeldLeases(replicas, clock, confirmations);
+        leases = new HeldLeases(shared.services, confirmations);
         repairs = new LocalRepairs(shop);
         timelines = new LocalTimelines(node, replicas, clock, shared.services.timelines(), shared.timeExchange);
     }

@@ -16,7 +16,9 @@ import io.stillframe.range.peer.TimeExchange;
 import io.stillframe.range.replica.CatchUpPace;
 import io.stillframe.range.replica.NodeHealth;
 import io.stillframe.range.replica.NodeServices;
+import io.stillframe.range.replica.ReplicaSets;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaWalk;
 import io.stillframe.runtime.Loop;
 import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
@@ -54,11 +56,21 @@ final class NodeParts {
         diskCheck = new DiskCheck(wal, config.diskInDoubt(), config.listener()::onStaleDisk);
         outbox = new Outbox(self, environment, random.nextLong(), config.peers(), diskCheck, clock, knownTimelines);
         timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());
-        NodeHealth health = new NodeHealth(self, replicas, config.listener());
+        ReplicaWalk walk = new ReplicaWalk(loop, environment, replicas);
+        NodeHealth health = new NodeHealth(self, walk, config.listener());
         Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, health);
         Vouching vouching =
                 new Vouching(self, wal, loop, diskCheck, liveness, replicas.replay, config.listener()::onVouchedFor);
-        services = new NodeServices(wal, new CatchUpPace(loop), liveness, vouching, health, clock, knownTimelines);
+        services = new NodeServices(
+                wal,
+                new CatchUpPace(loop),
+                liveness,
+                vouching,
+                health,
+                walk,
+                new ReplicaSets(walk),
+                clock,
+                knownTimelines);
 
         background = environment.newBackgroundWorkers("copy", COPY_THREADS);
         damage = new DamageWatch(environment);

@@ -20,6 +20,7 @@ import io.stillframe.range.ParcelPost;
 import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.RepairPort;
+import io.stillframe.range.ReplicaChanges;
 import io.stillframe.range.ReplicaStatus;
 import io.stillframe.range.SealedData;
 import io.stillframe.range.TimelinePort;
@@ -41,6 +42,7 @@ import io.stillframe.range.peer.PeerCodec;
 import io.stillframe.range.peer.PeerFrame;
 import io.stillframe.range.replica.CatchUpPace;
 import io.stillframe.range.replica.LocalNode;
+import io.stillframe.range.replica.NodeHealth;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaLoad;
 import io.stillframe.range.replica.ReplicaScheduler;
@@ -53,10 +55,12 @@ import io.stillframe.storage.Store;
 import io.stillframe.wal.Wal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -158,13 +162,22 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     private void reviewPeers() {
-        Set<Integer> members = new HashSet<>(vouching.wantedPeers());
-        for (Replica replica : replicas.all()) {
-            members.addAll(replica.raft.members().voters());
-            members.addAll(replica.raft.members().learners());
-        }
-        shared.services.liveness().retain(members);
-        shared.services.health().forgetLostLeads();
+        NodeHealth health = shared.services.health();
+        Set<Integer> members = new HashSet<>();
+        health.takeNamedPeers();
+        shared.services
+                .walk()
+                .all(
+                        replica -> {
+                            members.addAll(replica.raft.members().voters());
+                            members.addAll(replica.raft.members().learners());
+                        },
+                        () -> {
+                            // A replica may have got a new member since the walk passed it.
+                            members.addAll(health.takeNamedPeers());
+                            members.addAll(vouching.wantedPeers());
+                            shared.services.liveness().retain(members);
+                        });
     }
 
     public CompletableFuture<Absences> absences() {
@@ -281,13 +294,18 @@ public final class RangeHost implements Ranges, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<LeaseTime> presentOfLeases() {
-        return parts.ofOneRange.presentOfLeases();
+    public LeaseTime nextLease(Key key) {
+        return parts.leases.next(key);
+    }
+
+    @Override
+    public CompletableFuture<LeaseTime> presentOfLeases(Executor callersLoop) {
+        return parts.ofOneRange.presentOfLeases(callersLoop);
     }
 
     @Override
     public CompletableFuture<Activity> activity(long from, long to) {
-        return parts.leases.activity(from, to, node.loop());
+        return parts.leases.activity(from, to);
     }
 
     @Override
@@ -307,22 +325,30 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     @Override
     public CompletableFuture<List<ReplicaStatus>> replicas() {
-        return CompletableFuture.supplyAsync(
-                () -> replicas.all().stream().map(ReplicaLoad::statusOf).toList(), node.loop());
+        CompletableFuture<List<ReplicaStatus>> listed = new CompletableFuture<>();
+        List<ReplicaStatus> all = new ArrayList<>();
+        node.loop()
+                .execute(() -> shared.services
+                        .walk()
+                        .all(replica -> all.add(ReplicaLoad.statusOf(replica)), () -> listed.complete(all)));
+        return listed;
+    }
+
+    @Override
+    public CompletableFuture<Void> listChanges(Collection<Long> watched, Consumer<ReplicaChanges> reader) {
+        CompletableFuture<Void> listed = new CompletableFuture<>();
+        node.loop().execute(() -> shared.services.sets().listChanges(watched, reader, () -> listed.complete(null)));
+        return listed;
+    }
+
+    /** How often a tick or a walk has looked at a replica. Any thread. */
+    public long replicaVisits() {
+        return replicas.visits();
     }
 
     @Override
     public ApplyDelays applyDelays() {
         return parts.applyMeter.delays();
-    }
-
-    @Override
-    public long requestCount() {
-        long requests = 0;
-        for (Replica replica : replicas.inKeyOrder()) {
-            requests += replica.load.requests();
-        }
-        return requests;
     }
 
     @Override

@@ -5,10 +5,12 @@ import io.stillframe.range.health.Reluctance;
 import io.stillframe.range.peer.Liveness;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.Stream;
 
 /** Whether this node is fit to lead, and what its replicas do when a peer comes or goes. */
 public final class NodeHealth implements Liveness.Listener {
@@ -18,17 +20,20 @@ public final class NodeHealth implements Liveness.Listener {
     private final int self;
     private final ReplicaTable replicas;
     private final RangeListener listener;
+    private final PeerSweep sweep;
     private final List<Stopwatch> syncs = new ArrayList<>();
     private final List<Stopwatch> writers = new ArrayList<>();
-    /** Range loops add to it. It may also have ranges that this node no longer leads. */
-    private final Set<Long> led = new ConcurrentSkipListSet<>();
+    /** Range loops change it. */
+    private final NavigableSet<Long> led = new ConcurrentSkipListSet<>();
 
+    private Set<Integer> namedPeers = new HashSet<>();
     private boolean refusesLeases;
     private Reluctance reluctance = Reluctance.NONE;
 
-    public NodeHealth(int self, ReplicaTable replicas, RangeListener listener) {
+    public NodeHealth(int self, ReplicaWalk walk, RangeListener listener) {
         this.self = self;
-        this.replicas = replicas;
+        this.replicas = walk.replicas();
+        this.sweep = new PeerSweep(self, walk, listener);
         this.listener = listener;
     }
 
@@ -59,21 +64,36 @@ public final class NodeHealth implements Liveness.Listener {
                 && liveness.reluctanceOf(node).compareTo(reluctance) < 0;
     }
 
-    void onLeading(long rangeId) {
-        led.add(rangeId);
+    void setLeading(long rangeId, boolean leading) {
+        if (leading) {
+            led.add(rangeId);
+        } else {
+            led.remove(rangeId);
+        }
     }
 
-    /** The replicas that lead. Those that follow cost nothing here. */
-    public List<Replica> leaders() {
-        forgetLostLeads();
-        return led.stream().flatMap(id -> Stream.ofNullable(replicas.get(id))).toList();
+    /** Up to so many of the replicas that lead, in the order of their ids. Those that follow cost nothing here. */
+    public List<Replica> leadersFrom(long rangeId, int limit) {
+        List<Replica> found = new ArrayList<>();
+        for (Iterator<Long> ids = led.tailSet(rangeId).iterator(); found.size() < limit && ids.hasNext(); ) {
+            Replica replica = replicas.get(ids.next());
+            if (replica != null) {
+                found.add(replica);
+            }
+        }
+        replicas.countVisits(found.size());
+        return found;
     }
 
-    public void forgetLostLeads() {
-        led.removeIf(id -> {
-            Replica replica = replicas.get(id);
-            return replica == null || replica.raft.leadership() == null;
-        });
+    /** Replicas have named these as members since the last call. */
+    public Set<Integer> takeNamedPeers() {
+        Set<Integer> taken = namedPeers;
+        namedPeers = new HashSet<>();
+        return taken;
+    }
+
+    void onPeerNamed(int peer) {
+        namedPeers.add(peer);
     }
 
     @Override
@@ -101,16 +121,6 @@ public final class NodeHealth implements Liveness.Listener {
 
     @Override
     public void onPeerChanged(int peer, boolean restarted) {
-        for (Replica replica : replicas.all()) {
-            if (restarted && replica.raft.leader() == peer) {
-                replica.raft.doubtLeader();
-            }
-            if (replica.raft.leader() == peer || replica.raft.members().contains(peer)) {
-                replica.loop.scheduler().keepTicking(replica);
-                if (replica.raft.leadership() != null) {
-                    listener.onRangeChanged(replica.id);
-                }
-            }
-        }
+        sweep.add(peer, restarted);
     }
 }

@@ -13,5 +13,7 @@ public record NodeServices(
         Liveness liveness,
         Vouching vouching,
         NodeHealth health,
+        ReplicaWalk walk,
+        ReplicaSets sets,
         ClusterClock clock,
         Timelines timelines) {}

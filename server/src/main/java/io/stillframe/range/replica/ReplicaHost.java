@@ -17,9 +17,6 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public void onLeadershipChanged() {
-        if (replica.raft.leadership() != null) {
-            services.shared().health().onLeading(replica.id);
-        }
         replica.onLeadershipChanged();
     }
 
@@ -76,6 +73,11 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
     }
 
     @Override
+    public boolean mayCampaign() {
+        return replica.mayCampaign();
+    }
+
+    @Override
     public boolean isLost(int member) {
         return services.shared().vouching().isLost(member);
     }
@@ -129,6 +131,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public void startCopy(int member) {
+        replica.noteChange();
         events.startCopy(replica, member);
     }
 

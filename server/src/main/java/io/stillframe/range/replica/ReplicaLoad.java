@@ -14,26 +14,29 @@ public final class ReplicaLoad {
     private static final int KEYS = 32;
     private static final int ONE_IN = 16;
 
+    /** The least size of a range is four times this. */
+    private static final long NEWSWORTHY_BYTES = 16 << 10;
+
+    private long listedBytes;
+    private long listedStanding;
     private long requests;
     private long writtenBytes;
     private long restoredBytes;
     private @Nullable Key @Nullable [] keys;
 
-    void countRequest(Key key) {
+    /** Returns whether it took a sample. Fewer requests than lie between two are no news. */
+    boolean countRequest(Key key) {
         long count = requests++;
-        if (count % ONE_IN == 0) {
-            @Nullable Key[] sample = keys;
-            if (sample == null) {
-                sample = new Key[KEYS];
-                keys = sample;
-            }
-            sample[(int) (count / ONE_IN % KEYS)] = key;
+        if (count % ONE_IN != 0) {
+            return false;
         }
-    }
-
-    /** Any thread. */
-    public long requests() {
-        return requests;
+        @Nullable Key[] sample = keys;
+        if (sample == null) {
+            sample = new Key[KEYS];
+            keys = sample;
+        }
+        sample[(int) (count / ONE_IN % KEYS)] = key;
+        return true;
     }
 
     public void countWritten(long bytes, RangeShape shape) {
@@ -41,6 +44,39 @@ public final class ReplicaLoad {
         if (shape.fences().hide(shape.span(), Request.LATEST, Request.NO_JOB)) {
             restoredBytes += bytes;
         }
+    }
+
+    /** Whether a listing would show more than a little load that the last one did not. */
+    boolean hasNews(Replica replica) {
+        return standingOf(replica) != listedStanding
+                || (replica.raft.leadership() != null && writtenBytes - listedBytes >= NEWSWORTHY_BYTES);
+    }
+
+    void onListed(Replica replica) {
+        listedStanding = standingOf(replica);
+        listedBytes = writtenBytes;
+    }
+
+    /** A bit for whether it leads, and one for each member that lags. */
+    private static long standingOf(Replica replica) {
+        Leadership leadership = replica.raft.leadership();
+        if (leadership == null) {
+            return 0;
+        }
+        long bits = isLeading(replica, leadership) ? 1 : 0;
+        for (List<Integer> members :
+                List.of(replica.descriptor().voters(), replica.descriptor().learners())) {
+            for (int member : members) {
+                bits = 2 * bits + (leadership.isCaughtUp(member) ? 0 : 1);
+            }
+        }
+        return bits;
+    }
+
+    private static boolean isLeading(Replica replica, @Nullable Leadership leadership) {
+        return leadership != null
+                && replica.proposer() != null
+                && leadership.lease().isValid();
     }
 
     public static ReplicaStatus statusOf(Replica replica) {
@@ -53,9 +89,7 @@ public final class ReplicaLoad {
         ReplicaLoad load = replica.load;
         return new ReplicaStatus(
                 replica.view().route(),
-                replica.proposer() != null
-                        && leadership != null
-                        && leadership.lease().isValid(),
+                isLeading(replica, leadership),
                 replica.hasData(),
                 replica.appliedIndex(),
                 replica.appliedHash(),

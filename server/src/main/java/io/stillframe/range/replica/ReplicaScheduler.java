@@ -2,6 +2,7 @@ package io.stillframe.range.replica;
 
 import static io.stillframe.runtime.Invariants.check;
 
+import io.stillframe.environment.Tuning;
 import io.stillframe.runtime.Loop;
 import io.stillframe.wal.Wal;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Does the work of one loop's replicas in rounds. A round runs after whatever the loop had queued, so under load it gathers
- * many proposals into one frame for each peer and one log write. One timer ticks the replicas that are awake; an idle
+ * many proposals into one frame for each peer and one log write. One timer ticks the replicas that are awake, in slices; an idle
  * replica is in no list here. See {@code journal/pacing-and-collector.md}.
  */
 public final class ReplicaScheduler {
@@ -21,7 +22,11 @@ public final class ReplicaScheduler {
     /** How long the log has been writing without finishing anything. */
     final Stopwatch syncing;
 
+    final CampaignWindow campaigns;
+
     private final Loop loop;
+    private final Tuning tuning;
+    private final ReplicaTable replicas;
     private final Wal wal;
     private final FlushPace pace;
     private final LongConsumer onLogDurable;
@@ -37,7 +42,11 @@ public final class ReplicaScheduler {
     private int syncsInFlight;
     private boolean stopped;
 
-    public ReplicaScheduler(Loop loop, Wal wal, FlushPace pace, LongConsumer onLogDurable) {
+    public ReplicaScheduler(
+            Loop loop, Tuning tuning, ReplicaTable replicas, Wal wal, FlushPace pace, LongConsumer onLogDurable) {
+        this.tuning = tuning;
+        this.replicas = replicas;
+        this.campaigns = new CampaignWindow(loop, tuning);
         this.loop = loop;
         this.wal = wal;
         this.pace = pace;
@@ -66,7 +75,12 @@ public final class ReplicaScheduler {
 
     void keepTicking(Replica replica) {
         checkInLoop();
+
         toTick.add(replica);
+        requestTick();
+    }
+
+    private void requestTick() {
         if (!tickQueued) {
             tickQueued = true;
             loop.schedule(TICK, this::tick);
@@ -157,15 +171,29 @@ public final class ReplicaScheduler {
     }
 
     private void tick() {
+        campaigns.advance(toTick::add);
+        tickSlice(toTick.size());
+    }
+
+    private void tickSlice(int due) {
         if (stopped) {
             return;
         }
-        tickQueued = false;
-        for (int left = toTick.size(); left > 0; left--) {
+        int count = Math.min(due, ReplicaWalk.sliceSize(tuning));
+        replicas.countVisits(count);
+        for (int i = 0; i < count; i++) {
             Replica replica = toTick.remove();
             if (replica.tick()) {
-                keepTicking(replica);
+                toTick.add(replica);
             }
+        }
+        if (due > count) {
+            loop.schedule(ReplicaWalk.PAUSE, () -> tickSlice(due - count));
+            return;
+        }
+        tickQueued = false;
+        if (!toTick.isEmpty() || campaigns.hasLine()) {
+            requestTick();
         }
     }
 }

@@ -5,6 +5,7 @@ import static io.stillframe.runtime.Invariants.check;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -12,6 +13,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +28,76 @@ public final class ReplicaTable {
     public final LogReplay replay = new LogReplay();
 
     private final Map<Long, Replica> byId = new LinkedHashMap<>();
+    private final LongAdder visits = new LongAdder();
     private volatile ByKey byKey = new ByKey(new Key[0], new Replica[0]);
 
     public @Nullable Replica get(long id) {
         return byId.get(id);
     }
 
+    /** For a start, a stop or a repair. Whatever runs again and again takes a {@link ReplicaWalk}. */
     public Collection<Replica> all() {
+        countVisits(byId.size());
         return byId.values();
+    }
+
+    /** The present replicas in key order, and last the metadata group's. It copies nothing, and never changes. */
+    List<Replica> snapshot() {
+        Replica[] ofKeys = byKey.replicas();
+        Replica meta = byId.get(RangeDescriptor.META_ID);
+        return new AbstractList<>() {
+            @Override
+            public Replica get(int index) {
+                return meta != null && index == ofKeys.length ? meta : ofKeys[index];
+            }
+
+            @Override
+            public int size() {
+                return ofKeys.length + (meta == null ? 0 : 1);
+            }
+        };
+    }
+
+    /** Any thread. Up to so many replicas in key order, around the one that can hold the key. */
+    public List<Replica> around(Key key, int limit) {
+        ByKey table = byKey;
+        int at = Arrays.binarySearch(table.starts(), key);
+        int count = Math.min(limit, table.replicas().length);
+        int first = Math.clamp((at >= 0 ? at : -at - 2) - count / 2, 0, table.replicas().length - count);
+        countVisits(count);
+        return Arrays.asList(table.replicas()).subList(first, first + count);
+    }
+
+    /** Any thread. The first that passes the test, in key order from the one that serves or follows the key, and on from the first key. */
+    public @Nullable Replica next(Key key, Predicate<Replica> test) {
+        ByKey table = byKey;
+        int at = Arrays.binarySearch(table.starts(), key);
+        int first = at >= 0 ? at : -at - 1;
+        if (at < -1 && table.replicas()[first - 1].view().served().contains(key)) {
+            first--;
+        }
+        for (int i = 0; i < table.replicas().length; i++) {
+            Replica replica = table.replicas()[(first + i) % table.replicas().length];
+            countVisits(1);
+            if (test.test(replica)) {
+                return replica;
+            }
+        }
+        return null;
+    }
+
+    /** Any thread. For a walk, which counts its own visits. */
+    List<Replica> ofKeys() {
+        return Arrays.asList(byKey.replicas());
+    }
+
+    void countVisits(int count) {
+        visits.add(count);
+    }
+
+    /** How often a tick or a walk has looked at a replica. */
+    public long visits() {
+        return visits.sum();
     }
 
     /** The only replica that can hold the key. The caller checks that against the replica's view. */
@@ -63,9 +128,11 @@ public final class ReplicaTable {
                 : null;
     }
 
-    /** The replicas of user keys, in key order. */
+    /** The replicas of user keys, in key order. The caution at {@link #all} applies. */
     public List<Replica> inKeyOrder() {
-        return Arrays.asList(byKey.replicas());
+        Replica[] all = byKey.replicas();
+        countVisits(all.length);
+        return Arrays.asList(all);
     }
 
     /** Other ranges' replicas that claim some of this range's keys. */

@@ -11,6 +11,8 @@
  *       above the time at which it looked ({@code WriteMarks}).
  *   <li>The caller of each proposal is answered exactly once.
  *   <li>An idle replica is in no queue and has no timer.
+ *   <li>No task of a serving node's range loops looks at all replicas. It keeps a set ({@code ReplicaSets}), or goes in
+ *       slices ({@code ReplicaWalk}).
  * </ul>
  *
  * <p>A replica belongs to its {@code RangeLoop}, and the node's loop may touch all of them. Any thread may look a replica up

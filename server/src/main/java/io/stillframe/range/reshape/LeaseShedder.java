@@ -9,11 +9,13 @@ import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.NodeHealth;
 import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaWalk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -46,6 +48,11 @@ public final class LeaseShedder {
     private long reluctantSinceNanos;
     private boolean tooSlowToHandOver;
 
+    /** The range at which the next tick goes on, and whether this lap of the leaders has met a handover. */
+    private long nextRangeId = Long.MIN_VALUE;
+
+    private boolean lapHasHandovers;
+
     public LeaseShedder(LocalNode node, Liveness liveness, NodeHealth health) {
         this.node = node;
 
@@ -56,6 +63,8 @@ public final class LeaseShedder {
     public void setRefusing(boolean refuse, CompletableFuture<Void> done) {
         health.setRefusesLeases(refuse);
         refusingSinceNanos = node.loop().nanoTime();
+        nextRangeId = Long.MIN_VALUE;
+        lapHasHandovers = false;
         waiting.add(done);
         node.loop().schedule(PATIENCE, () -> done.complete(null));
         tick();
@@ -78,41 +87,55 @@ public final class LeaseShedder {
         if (!health.refusesLeases() && health.reluctance() != Reluctance.NONE) {
             yieldLeases();
         }
-        if (!health.refusesLeases() || (shed() == 0 && node.loop().nanoTime() - refusingSinceNanos > NOTICE_NANOS)) {
+        if (!health.refusesLeases() || (shed() && node.loop().nanoTime() - refusingSinceNanos > NOTICE_NANOS)) {
             waiting.forEach(done -> done.complete(null));
             waiting.clear();
         }
     }
 
-    /** Returns how many handovers are under way. */
-    private int shed() {
-        int underWay = 0;
-        for (Replica replica : health.leaders()) {
-            Leadership leadership = replica.raft.leadership();
-            if (leadership != null && tooSlowToHandOver && othersCanElect(replica)) {
+    /** Returns whether no lease is left that can go. */
+    private boolean shed() {
+        return visitLeaders((replica, leadership) -> {
+            if (tooSlowToHandOver && othersCanElect(replica)) {
                 replica.raft.standAside(LINK_REOPENED);
-            } else if (leadership != null
-                    && underWay < node.valueOf(HANDOVERS_PER_TICK)
-                    && (handOver(replica, leadership) || maySoonHaveHeir(replica))) {
+                return false;
+            }
+            return handOver(replica, leadership) || maySoonHaveHeir(replica);
+        });
+    }
+
+    /**
+     * Takes the next slice of the leaders, or fewer if many handovers are under way. Returns whether that ends a lap which
+     * met none.
+     */
+    private boolean visitLeaders(BiPredicate<Replica, Leadership> isHandingOver) {
+        int limit = ReplicaWalk.sliceSize(node);
+        List<Replica> slice = health.leadersFrom(nextRangeId, limit + 1);
+        int underWay = 0;
+        for (int i = 0; i < slice.size(); i++) {
+            Replica replica = slice.get(i);
+            if (i == limit || underWay >= node.valueOf(HANDOVERS_PER_TICK)) {
+                // At the limit of handovers it comes back to the same ones, so that no more begin until they end.
+                nextRangeId = underWay < node.valueOf(HANDOVERS_PER_TICK) ? replica.id : nextRangeId;
+                return false;
+            }
+            Leadership leadership = replica.raft.leadership();
+            if (leadership != null && isHandingOver.test(replica, leadership)) {
                 underWay++;
+                lapHasHandovers = true;
             }
         }
-        return underWay;
+        boolean clean = !lapHasHandovers;
+        nextRangeId = Long.MIN_VALUE;
+        lapHasHandovers = false;
+        return clean;
     }
 
     /** A lease that was handed to this node although that was known to be reluctant stays, as an operator may want it to. */
     private void yieldLeases() {
         boolean isNews = node.loop().nanoTime() - reluctantSinceNanos < Liveness.PROMISE.toNanos();
-        int underWay = 0;
-        for (Replica replica : health.leaders()) {
-            Leadership leadership = replica.raft.leadership();
-            if (leadership != null
-                    && underWay < node.valueOf(HANDOVERS_PER_TICK)
-                    && (isNews || replica.raft.imposedBy() == RangeDescriptor.NO_NODE)
-                    && handOverTo(replica, leadership, this::isReadyToLeadInstead, false)) {
-                underWay++;
-            }
-        }
+        visitLeaders((replica, leadership) -> (isNews || replica.raft.imposedBy() == RangeDescriptor.NO_NODE)
+                && handOverTo(replica, leadership, this::isReadyToLeadInstead, false));
     }
 
     /** While only its zone speaks against this node, balancing brings a node that has just returned in by steps. */

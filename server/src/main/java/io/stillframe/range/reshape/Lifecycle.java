@@ -143,6 +143,12 @@ public final class Lifecycle implements Applier.Listener {
             forget(right);
             tombstones.onWritten(right.id, Tombstone.MERGED_AWAY);
         }
+        if (staysConfirmed
+                && result.shape() == before
+                && result.hashes()[result.outcomes().size() - 1] == replica.appliedHash()) {
+            // A seal or a new term changes nothing, and so needs no comparison.
+            replica.confirm(result.position().index());
+        }
         replica.onApplied(result);
         if (staysConfirmed) {
             replica.confirm(replica.appliedIndex());

@@ -2,9 +2,11 @@ package io.stillframe.range.serve;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.Ranges.LeaseTime;
 import io.stillframe.range.clock.ClusterClock;
+import io.stillframe.range.replica.NodeServices;
 import io.stillframe.range.replica.PerLoop;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
@@ -13,6 +15,7 @@ import io.stillframe.runtime.LoopThread;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ final class Present {
     /** As long as a write may take, since a request that began again would need a later seal. */
     private static final Duration SEAL_PATIENCE = Duration.ofSeconds(4);
 
+    /** Any range that is not stuck will do for a seal, so only some neighbours are compared. */
+    private static final int SEALERS_COMPARED = 64;
+
     private static final LeaseTime UNKNOWN = new LeaseTime(0, List.of());
 
     private final ReplicaTable replicas;
@@ -33,15 +39,10 @@ final class Present {
     private final WaitingRoom room;
     private final PerLoop<CommitWait> commitWaits;
 
-    Present(
-            ReplicaTable replicas,
-            ClusterClock clock,
-            WaitingRoom room,
-            PerLoop<CommitWait> commitWaits,
-            Confirmations confirmations) {
-        this.replicas = replicas;
-        this.clock = clock;
-        this.leases = new HeldLeases(replicas, clock, confirmations);
+    Present(NodeServices shared, WaitingRoom room, PerLoop<CommitWait> commitWaits, Confirmations confirmations) {
+        this.replicas = shared.walk().replicas();
+        this.clock = shared.clock();
+        this.leases = new HeldLeases(shared, confirmations);
         this.room = room;
         this.commitWaits = commitWaits;
     }
@@ -51,19 +52,23 @@ final class Present {
         if (clock.outlastsPowerCut(now.timestamp())) {
             oncePassed(replica, now, reply);
         } else {
-            Replica sealer = awaitsWrite(replica) ? requireNonNullElse(liveliestLeaseholder(), replica) : replica;
+            Replica sealer = awaitsWrite(replica) ? requireNonNullElse(liveliestNear(replica.start), replica) : replica;
             boolean mayBeStuck = awaitsWrite(sealer);
             room.admit(sealer, () -> sealer.await(new AfterSeal(now, mayBeStuck, reply), SEAL_PATIENCE));
         }
     }
 
-    CompletableFuture<LeaseTime> ofLeases() {
-        return leases.confirm().thenComposeAsync(this::ofLeases, LoopThread.currentLoop());
+    CompletableFuture<LeaseTime> ofLeases(Executor callersLoop) {
+        return leases.confirm()
+                .thenComposeAsync(
+                        round -> leases.timeFrom(clock.present(), round, callersLoop), LoopThread.currentLoop())
+                .thenCompose(this::reveal);
     }
 
-    private CompletableFuture<LeaseTime> ofLeases(long round) {
-        LeaseTime time = leases.timeFrom(clock.present(), round);
-        Replica liveliest = liveliestLeaseholder();
+    private CompletableFuture<LeaseTime> reveal(LeaseTime time) {
+        Replica liveliest = time.spans().isEmpty()
+                ? null
+                : liveliestNear(time.spans().getFirst().start());
         if (time.timestamp() == ClusterClock.UNKNOWN || liveliest == null) {
             return CompletableFuture.completedFuture(UNKNOWN);
         }
@@ -75,8 +80,8 @@ final class Present {
         return revealed;
     }
 
-    private @Nullable Replica liveliestLeaseholder() {
-        return replicas.inKeyOrder().stream()
+    private @Nullable Replica liveliestNear(Key key) {
+        return replicas.around(key, SEALERS_COMPARED).stream()
                 .filter(replica -> replica.view().holdsLease())
                 .reduce(Present::livelier)
                 .orElse(null);
