@@ -18,6 +18,7 @@ import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.Applied;
 import io.stillframe.range.state.ApplyTask;
 import io.stillframe.range.state.MergeRole;
@@ -27,6 +28,7 @@ import io.stillframe.range.state.RangeStore;
 import io.stillframe.range.state.Spared;
 import io.stillframe.range.state.Tombstone;
 import io.stillframe.wal.Wal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -49,6 +51,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Lifecycle implements Applier.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+
+    /** After that, the node finds the replica by comparing what it has with the directory. */
+    private static final Duration RETIREMENT_PATIENCE = Duration.ofMillis(500);
 
     public final EarlyProbes earlyProbes;
     private final LocalNode node;
@@ -358,7 +363,38 @@ public final class Lifecycle implements Applier.Listener {
                     spared -> destroy(replica, tombstone, spared));
         } else if (current.generation() > replica.shape().generation() && replica.mayBeGivenUp()) {
             replica.onLaterDescriptor(current);
+        } else if (current.id() == replica.id
+                && current.generation() > replica.shape().generation()
+                && !current.hasMember(node.id())) {
+            replica.await(new Retirement(current, unneeded), RETIREMENT_PATIENCE);
         }
+    }
+
+    /** A leader tells a replica of its removal once, and often while that is still applying. */
+    private final class Retirement implements Waiter {
+        private final RangeDescriptor current;
+        private final @Nullable Span unneeded;
+
+        Retirement(RangeDescriptor current, @Nullable Span unneeded) {
+            this.current = current;
+            this.unneeded = unneeded;
+        }
+
+        @Override
+        public boolean advance(Replica replica) {
+            if (!replica.mayBeGivenUp()) {
+                return false;
+            }
+            node.loop().execute(() -> {
+                if (!services.scheduler().isStopped() && replica.mayBeGivenUp()) {
+                    retireIfObsolete(replica, current, unneeded);
+                }
+            });
+            return true;
+        }
+
+        @Override
+        public void abandon() {}
     }
 
     /** Makes a remnant of a replica that a range has taken in, whose copy will come in place of the merge. */
