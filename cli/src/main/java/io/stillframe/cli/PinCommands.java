@@ -1,5 +1,7 @@
 package io.stillframe.cli;
 
+import io.stillframe.access.AuditEvent;
+import io.stillframe.access.NoteBackupPin;
 import io.stillframe.archive.Archive;
 import io.stillframe.protocol.Typed;
 import java.util.Map;
@@ -12,7 +14,7 @@ final class PinCommands {
     private PinCommands() {}
 
     @Command(name = "pin", description = "Keep a backup, and all that it needs, from being deleted. Needs no cluster.")
-    static final class Pin extends BackupCommands.OnCollection {
+    static final class Pin extends AuditedAction {
         @Option(names = "--id", required = true, paramLabel = "ID", description = "A backup from 'backup list'.")
         String id;
 
@@ -24,22 +26,33 @@ final class PinCommands {
         String reason;
 
         @Override
-        void run(Archive archive) {
+        void run() {
             String backup = Typed.strip(id);
-            archive.deletions().pins().pin(backup, reason);
+            audited(
+                    "pinned",
+                    AuditEvent.pinning(WHO, FROM, collection.uri(), backup, reason),
+                    outcome -> new NoteBackupPin(ACCOUNT, collection.uri(), backup, true, outcome),
+                    archive -> {
+                        archive.deletions().pins().pin(backup, reason);
+                        return true;
+                    });
             answer(Map.of("id", backup, "pinned", true), () -> "Pinned " + backup + ".");
         }
     }
 
     @Command(name = "unpin", description = "Let a pinned backup be deleted again, also by pruning. Needs no cluster.")
-    static final class Unpin extends BackupCommands.OnCollection {
+    static final class Unpin extends AuditedAction {
         @Option(names = "--id", required = true, paramLabel = "ID", description = "A backup from 'backup list'.")
         String id;
 
         @Override
-        void run(Archive archive) {
+        void run() {
             String backup = Typed.strip(id);
-            boolean wasPinned = archive.deletions().pins().unpin(backup);
+            boolean wasPinned = audited(
+                    "unpinned",
+                    AuditEvent.unpinning(WHO, FROM, collection.uri(), backup),
+                    outcome -> new NoteBackupPin(ACCOUNT, collection.uri(), backup, false, outcome),
+                    archive -> archive.deletions().pins().unpin(backup));
             answer(
                     Map.of("id", backup, "pinned", false),
                     () -> wasPinned ? "Unpinned " + backup + "." : "Backup " + backup + " was not pinned.");

@@ -215,14 +215,26 @@ class NamedUsersTest {
         String id = cli.json("backup", "create", "backups", "--certs", certs)
                 .get("id")
                 .asText();
-        cli.json("backup", "delete", "backups", "--id", id, "--certs", certs, "--audit-log", "own.log");
+        for (String change : List.of("pin", "unpin", "delete")) {
+            cli.json("backup", change, "backups", "--id", id, "--certs", certs, "--audit-log", "own.log");
+        }
 
         assertThat(awaitLine("user:admin", "SetSetting", "refused").get("from").asText())
                 .startsWith("127.0.0.1:");
         assertThat(awaitLine("user:admin", "CreateBackup", "ok").toString()).contains("backups");
         assertThat(awaitLine("user:admin", "NoteBackupDeletion", "ok").toString())
                 .contains(id);
-        assertThat(Files.readAllLines(dir.resolve("own.log")).getLast()).contains(id, "DeleteBackups", "\"ok\"");
+        assertThat(awaitLine("user:admin", "NoteBackupPin", "ok").toString()).contains(id, "\"pinned\":");
+        assertThat(Files.readAllLines(dir.resolve("own.log")))
+                .allMatch(line -> line.contains(id))
+                .map(line -> line.replaceAll(".*\"action\":\"(\\w+).*\"outcome\":\"(\\w+).*", "$1 $2"))
+                .containsExactly(
+                        "PinBackup started",
+                        "PinBackup ok",
+                        "UnpinBackup started",
+                        "UnpinBackup ok",
+                        "DeleteBackups started",
+                        "DeleteBackups ok");
     }
 
     @Test

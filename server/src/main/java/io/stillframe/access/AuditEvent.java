@@ -1,5 +1,6 @@
 package io.stillframe.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
@@ -77,9 +78,22 @@ public record AuditEvent(
 
     private record Deletion(String collection, List<String> ids) {}
 
+    private record Pin(
+            String collection, String id, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String reason) {}
+
     /** The start of a deletion of backups. */
     public static AuditEvent deletion(String who, String from, String collection, List<String> ids) {
         return start(who, from, "DeleteBackups", new Deletion(collection, ids));
+    }
+
+    /** The start of pinning a backup. */
+    public static AuditEvent pinning(String who, String from, String collection, String id, @Nullable String reason) {
+        return start(who, from, "PinBackup", new Pin(collection, id, reason));
+    }
+
+    /** The start of lifting a pin. */
+    public static AuditEvent unpinning(String who, String from, String collection, String id) {
+        return start(who, from, "UnpinBackup", new Pin(collection, id, null));
     }
 
     static AuditEvent start(String who, String from, String action, Object details) {

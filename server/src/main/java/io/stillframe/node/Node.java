@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.access.Guard;
 import io.stillframe.access.NoteBackupDeletion;
+import io.stillframe.access.NoteBackupPin;
 import io.stillframe.backup.repair.RepairDesk;
 import io.stillframe.disk.FailedReadException;
 import io.stillframe.environment.Environment;
@@ -301,6 +302,7 @@ public final class Node implements Watch.Host, Self, OwnNode {
                         Role.ADMIN,
                         loop,
                         _ -> CompletableFuture.completedFuture(new Call.Ok()))
+                .onCall(NoteBackupPin.class, Role.ADMIN, loop, _ -> CompletableFuture.completedFuture(new Call.Ok()))
                 .onCall(Admin.Init.class, Role.ADMIN, call -> init(false, call.nodes()))
                 .onCall(Admin.InitForRestore.class, Role.ADMIN, call -> init(true, call.nodes()))
                 .onCall(Enrolment.FormCluster.class, Role.NODE, call -> form(false, call.nodes()))
