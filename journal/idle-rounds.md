@@ -24,4 +24,15 @@ nodes are still asked for changes every 3 s. All rounds of a quiet stretch begin
 
 **What it costs.** Of the ten seconds, an idle cluster has two to spare and not seven, so a failover then can pass the promise. No write is unsaved for longer.
 
-**Left.** With `--merge`, looking for workers and for new fulls brings an idle schedule to 162 requests a minute. A standby makes about 490, since it looks every second.
+**With merging** an idle schedule made 162 requests a minute. It looked for workers every 3 s, and each time first read the owner. It looked for a new full every 10 s, and compared
+all keys every five minutes.
+
+| Change | Requests in each of twelve simulated minutes |
+|---|--:|
+| List the workers before reading the owner, every 15 s while there is no worker and no task. Look for fulls every ten minutes while nothing is written | 45 to 66. The look fell in the minute of a batch |
+| **Every 30 s, and both the look and the pass once an hour** | At most 60, which `IdleScheduleTest` requires |
+
+A task starts a look for workers at once, and goes to a node meanwhile. Waiting for the look would delay every fold of a cluster that has no worker. The hourly pass stays, because a round
+that is wrongly empty also makes the cluster look idle.
+
+**Left.** A live worker reads its orders every second, and a standby makes about 490 requests a minute.

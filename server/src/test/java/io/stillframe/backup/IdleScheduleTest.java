@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import io.stillframe.protocol.Json;
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,17 +39,28 @@ class IdleScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void mergingAddsFewRequests() {
+        cluster.set("replication.check-rate", "16MiB");
+        cluster.call(new ScheduleCalls.AlterSchedule(
+                1, Json.MAPPER.createObjectNode().put("merge", true)));
+        pass(30);
+        AtomicInteger calls = countRequests();
+
+        for (int minute = 0; minute < 12; minute++) {
+            pass(60);
+            assertThat(calls.getAndSet(0)).isLessThanOrEqualTo(60);
+        }
+
+        assertThat(schedule().merge().unprovedSeconds()).isGreaterThan(12 * 60);
+        cluster.write(List.of(TestCluster.key(3)), 10);
+        pass(40);
+        assertThat(schedule().merge().unprovedSeconds()).isLessThan(40);
+    }
+
+    @Test
     void itMakesFewRequestsAndKeepsItsPromise() {
         Archive reader = new Archive(destination.withoutFaults(), null);
-        AtomicInteger calls = new AtomicInteger();
-        AtomicReference<String> last = new AtomicReference<>("");
-        destination.beforeEachCall((operation, name) -> {
-            // A bucket deletes many files in one request.
-            String batch = operation == Operation.DELETE ? name.substring(0, name.indexOf('/')) : "";
-            if (!batch.equals(last.getAndSet(batch)) || batch.isEmpty()) {
-                calls.incrementAndGet();
-            }
-        });
+        AtomicInteger calls = countRequests();
         pass(5);
         String pinned = reader.list().getLast().id();
         reader.deletions().pins().pin(pinned, null);
@@ -168,6 +180,19 @@ class IdleScheduleTest extends ClusterFixture {
         pass(100);
 
         assertThat(schedule().warnings()).anyMatch(warning -> warning.contains("unavailable"));
+    }
+
+    private AtomicInteger countRequests() {
+        AtomicInteger calls = new AtomicInteger();
+        AtomicReference<String> last = new AtomicReference<>("");
+        destination.beforeEachCall((operation, name) -> {
+            // A bucket deletes many files in one request.
+            String batch = operation == Operation.DELETE ? name.substring(0, name.indexOf('/')) : "";
+            if (!batch.equals(last.getAndSet(batch)) || batch.isEmpty()) {
+                calls.incrementAndGet();
+            }
+        });
+        return calls;
     }
 
     private static List<String> startsOfRounds(Archive reader) {

@@ -257,6 +257,11 @@ public final class ContinuousBackup implements AutoCloseable {
         return ofNodes != null ? ofNodes : shortest.trouble;
     }
 
+    /** Whether the rounds have found no change since the time. */
+    public boolean isQuietSince(long time) {
+        return idleness.isQuietSince(time);
+    }
+
     /** Why rounds are piling up, if they are. */
     public @Nullable String foldingTrouble() {
         return Stream.of(deletingTrouble, readBacks.trouble(), wider.trouble)

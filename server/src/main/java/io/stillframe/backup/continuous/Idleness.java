@@ -79,6 +79,11 @@ final class Idleness {
         return hadRounds;
     }
 
+    /** Whether the rounds have found no change since the time. */
+    boolean isQuietSince(long time) {
+        return isIdle() && quietFrom <= time;
+    }
+
     static boolean overlapsRestore(ReadTimes times, long from, long asOf) {
         return times.restoresDuring(from, asOf).stream()
                 .anyMatch(restore -> restore.window().last() >= from);

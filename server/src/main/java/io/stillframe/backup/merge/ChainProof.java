@@ -1,5 +1,6 @@
 package io.stillframe.backup.merge;
 
+import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.MergeProofs;
@@ -44,6 +45,8 @@ public final class ChainProof {
     private static final Duration PASS_EVERY = Duration.ofMinutes(5);
 
     private static final Duration LOOK_EVERY = Duration.ofSeconds(10);
+    /** Both wait so long while nothing is written, since a bucket charges for each request. That still finds a round which is wrongly empty. */
+    private static final Duration IDLE_PAUSE = Duration.ofHours(1);
     /** Long enough for a daily look at {@code status}. */
     private static final Duration CURED_NAMED_FOR = Duration.ofHours(25);
     /** Without rounds, samples wait for the next incremental. */
@@ -56,6 +59,7 @@ public final class ChainProof {
     private final long schedule;
     private final Crew crew;
     private final ProofLedger ledger;
+    private final LongPredicate isQuietSince;
     private final Runnable onProved;
     private final SequencedSet<Sample> samples = new LinkedHashSet<>();
     private CompletableFuture<Void> comparing = CompletableFuture.allOf();
@@ -70,10 +74,11 @@ public final class ChainProof {
     /** The schedule has saved everything up to this time, and holds the history from there on. */
     private long saved;
 
-    public ChainProof(Term term, long schedule, Crew crew, ProofLedger ledger, Runnable onProved) {
+    public ChainProof(Term term, long schedule, Crew crew, ProofLedger ledger, LongPredicate isQuietSince, Runnable onProved) {
         this.term = term;
         this.schedule = schedule;
         this.crew = crew;
+        this.isQuietSince = isQuietSince;
         this.onProved = onProved;
         this.ledger = ledger;
         lookAtNanos = term.cluster().loop().nanoTime();
@@ -82,7 +87,8 @@ public final class ChainProof {
     /** Starts what is due, given the time up to which the schedule has saved everything. Call it about once a second. */
     public void advance(long saved) {
         this.saved = saved;
-        if (!looking && term.cluster().loop().nanoTime() - lookAtNanos >= 0) {
+        Duration pause = hasLooked() && isIdle() ? IDLE_PAUSE : Duration.ZERO;
+        if (!looking && term.cluster().loop().nanoTime() - lookAtNanos >= pause.toNanos()) {
             look();
         }
         Pass pass = openPass();
@@ -333,6 +339,12 @@ public final class ChainProof {
 
     private @Nullable Pass openPass() {
         return isOver() || isInDoubt() || ledger.left().all().isEmpty() ? null : ledger.pass();
+    }
+
+    /** Whether the last pass is over, and nothing has been written since it began. */
+    private boolean isIdle() {
+        Pass last = ledger.pass();
+        return last != null && last.provedAt() >= last.since() && !isInDoubt() && isQuietSince.test(last.since());
     }
 
     private boolean isInDoubt() {

@@ -127,6 +127,12 @@ final class ContinuousSchedules {
         return restorableTo.getOrDefault(schedule.id(), lastSuccess(schedule));
     }
 
+    /** Whether its rounds have found no change since the time. */
+    boolean isQuietSince(long schedule, long time) {
+        ContinuousBackup rounds = running.get(schedule);
+        return rounds != null && rounds.isQuietSince(time);
+    }
+
     /** Its rounds go on at once, with the schedule as it is now. */
     void restart(long schedule) {
         ContinuousBackup rounds = running.remove(schedule);

@@ -46,6 +46,7 @@ final class MergingSchedules {
                     schedule.id(),
                     crews.of(schedule),
                     store.proofsOf(schedule.id()),
+                    time -> continuous.isQuietSince(schedule.id(), time),
                     () -> pruning.request(schedule.id()));
         }
     }
@@ -56,17 +57,19 @@ final class MergingSchedules {
     private final Crews crews;
     private final CrewMerger merger;
     private final Pruning pruning;
+    private final ContinuousSchedules continuous;
     private final SampleCollector collector;
     private final Map<Long, State> states = new TreeMap<>();
 
     MergingSchedules(
-            Term term, Coordinator coordinator, ScheduleStore store, Crews crews, CrewMerger merger, Pruning pruning) {
+            Term term, Coordinator coordinator, ScheduleStore store, Crews crews, CrewMerger merger, Pruning pruning, ContinuousSchedules continuous) {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;
         this.crews = crews;
         this.merger = merger;
         this.pruning = pruning;
+        this.continuous = continuous;
         collector = new SampleCollector(term);
     }
 

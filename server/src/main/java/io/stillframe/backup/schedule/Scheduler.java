@@ -57,7 +57,7 @@ public final class Scheduler {
         this.borrowed = new BorrowedFulls(term, coordinator, store);
         this.surveys = new Surveys(term, coordinator, store, held, continuous, borrowed);
         this.pruning = new Pruning(term, coordinator, store, crews);
-        this.merging = new MergingSchedules(term, coordinator, store, crews, merger, pruning);
+        this.merging = new MergingSchedules(term, coordinator, store, crews, merger, pruning, continuous);
     }
 
     /** Runs the jobs and the schedules, and answers the calls about them, until the term ends. */

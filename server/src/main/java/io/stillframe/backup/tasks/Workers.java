@@ -28,6 +28,9 @@ final class Workers {
     /** With a key that may not delete, the reports of all that ever ran stay. */
     private static final Duration RECHECK_FORGOTTEN_EVERY = Duration.ofMinutes(1);
 
+    /** While there is neither a worker nor a task, since a bucket charges for each look. */
+    private static final Duration IDLE_PERIOD = Duration.ofSeconds(30);
+
     private final Term term;
     private final Map<String, WorkerHand> workers = new TreeMap<>();
     /** The last beat of each worker that has been given up, and whose report is still there. */
@@ -37,6 +40,9 @@ final class Workers {
     private @Nullable String trouble;
     private boolean knowsWorkers;
     private boolean exchanging;
+    /** Whether a task has been waiting since the last look began. */
+    private boolean wanted = true;
+
     private int crews;
     private long exchangedAtNanos;
     private long recheckedAtNanos;
@@ -60,12 +66,12 @@ final class Workers {
     }
 
     void exchangeIfDue(Location location) {
-        Duration period =
-                workers.values().stream().anyMatch(WorkerHand::isBusy) ? Mailboxes.PERIOD : Mailboxes.HEARTBEAT;
-        if (exchanging || nowNanos() - exchangedAtNanos < period.toNanos()) {
+        if (exchanging || nowNanos() - exchangedAtNanos < period().toNanos()) {
             return;
         }
         exchanging = true;
+        wanted = false;
+        boolean expectsNone = workers.isEmpty();
         Map<String, List<Mailboxes.Order>> orders = new TreeMap<>();
         workers.forEach((name, worker) -> orders.compute(name, (_, _) -> worker.newOrders()));
         List<String> silent = workers.entrySet().stream()
@@ -82,7 +88,8 @@ final class Workers {
         String clusterId = term.cluster().clusterId();
         // The workers of a collection that has been taken over are its new owner's.
         collection
-                .call(archive -> archive.ownership().successorOf(clusterId).isPresent()
+                .call(archive -> (expectsNone && Mailboxes.of(archive).workers().isEmpty())
+                                || archive.ownership().successorOf(clusterId).isPresent()
                         ? Map.<String, Optional<Mailboxes.Report>>of()
                         : exchange(Mailboxes.of(archive), orders, silent, skipped))
                 .whenComplete((reports, failure) -> {
@@ -115,11 +122,19 @@ final class Workers {
     }
 
     List<Hand> hands() {
+        wanted = true;
         boolean anyIsSure = workers.values().stream().anyMatch(worker -> worker.isLive() && worker.hasBeaten());
         return workers.values().stream()
                 .filter(worker -> worker.isLive() && (worker.hasBeaten() || !anyIsSure))
                 .map(Hand.class::cast)
                 .toList();
+    }
+
+    private Duration period() {
+        if (workers.values().stream().anyMatch(WorkerHand::isBusy)) {
+            return Mailboxes.PERIOD;
+        }
+        return workers.isEmpty() && !wanted ? IDLE_PERIOD : Mailboxes.HEARTBEAT;
     }
 
     /** Runs on a worker thread. Gives every worker that has a file, with its report if that was read. */
