@@ -68,6 +68,10 @@ final class LocalCommands extends Helpful {
         @Nullable
         List<String> cores;
 
+        @Option(names = "--key-command", paramLabel = "CMD", description = "For each node, as on 'node start'.")
+        @Nullable
+        String keyCommand;
+
         @Option(
                 names = "--timeout",
                 paramLabel = "TIME",
@@ -95,7 +99,7 @@ final class LocalCommands extends Helpful {
         private LocalPlan plan(Optional<LocalPlan> saved) {
             LocalPlan before = saved.orElseGet(() -> LocalPlan.of(
                     nodes == null ? DEFAULT_NODES : nodes, basePort == null ? DEFAULT_BASE_PORT : basePort, tls));
-            LocalPlan plan = before.adjusted(nodes, heap, memoryBytes, cores);
+            LocalPlan plan = before.adjusted(nodes, heap, memoryBytes, cores, keyCommand);
             if (plan.nodes() < 1
                     || plan.basePort() < 1
                     || plan.basePort() + (long) plan.nodes() * LocalPlan.PORTS_PER_NODE > PORT_MAX + 1) {

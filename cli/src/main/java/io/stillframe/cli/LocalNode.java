@@ -124,6 +124,9 @@ final class LocalNode {
         if (certs != null) {
             command.addAll(List.of("--certs", certs.toString()));
         }
+        if (plan.keyCommand() != null) {
+            command.add("--key-command=" + plan.keyCommand());
+        }
         return command;
     }
 

@@ -18,7 +18,8 @@ record LocalPlan(
         boolean tls,
         @Nullable String heap,
         long memoryBytes,
-        List<String> cores) {
+        List<String> cores,
+        @Nullable String keyCommand) {
     static final int FORMAT = 1;
     static final int PORTS_PER_NODE = 10;
 
@@ -27,7 +28,7 @@ record LocalPlan(
 
     static LocalPlan of(int nodes, int basePort, boolean tls) {
         return new LocalPlan(
-                FORMAT, nodes, Math.min(nodes, FOUNDERS_MAX), basePort, tls, null, MEMORY_BYTES, List.of());
+                FORMAT, nodes, Math.min(nodes, FOUNDERS_MAX), basePort, tls, null, MEMORY_BYTES, List.of(), null);
     }
 
     /** The same cluster, with whichever of these are given. */
@@ -35,7 +36,8 @@ record LocalPlan(
             @Nullable Integer newNodes,
             @Nullable String newHeap,
             @Nullable Long newMemory,
-            @Nullable List<String> newCores) {
+            @Nullable List<String> newCores,
+            @Nullable String newKeyCommand) {
         return new LocalPlan(
                 format,
                 newNodes == null ? nodes : newNodes,
@@ -44,7 +46,8 @@ record LocalPlan(
                 tls,
                 newHeap == null ? heap : newHeap,
                 newMemory == null ? memoryBytes : newMemory,
-                newCores == null ? cores : newCores);
+                newCores == null ? cores : newCores,
+                newKeyCommand == null ? keyCommand : newKeyCommand);
     }
 
     int port(int index) {
