@@ -35,4 +35,7 @@ all keys every five minutes.
 A task starts a look for workers at once, and goes to a node meanwhile. Waiting for the look would delay every fold of a cluster that has no worker. The hourly pass stays, because a round
 that is wrongly empty also makes the cluster look idle.
 
-**Left.** A live worker reads its orders every second, and a standby makes about 490 requests a minute.
+**A standby** made about 490, since its look of each second read the log's head three times. Once a look has found nothing, it now only asks for the next entry, in one reading,
+and looks properly every 10 s. That leaves about 195 in the simulator: 60 such glances, and about 18 for each empty round. Glancing less often would delay the first write after a pause.
+
+**Left.** A standby plans an empty round like any other. A live worker reads its orders every second.

@@ -97,6 +97,16 @@ public final class Follower {
                                         && backup.asOf() > reached));
     }
 
+    /** The number of the log's newest entry, or 0 without a log. */
+    public long logNumber() {
+        return inventory.log().newestNumber();
+    }
+
+    /** Far cheaper than {@link #latest}, and blind to all but the log's next entry, such as to a collection that is gone. */
+    public boolean logGoesOnAfter(long number) {
+        return inventory.log().hasEntryAfter(number);
+    }
+
     /**
      * The incrementals that lead on: the first few, and as many more as it takes to reach a time. The first may start before
      * the follower's time. Null if none does.

@@ -58,6 +58,18 @@ class IdleScheduleTest extends ClusterFixture {
     }
 
     @Test
+    void aStandbyAddsFewRequests() {
+        TestCluster standby = anotherCluster("b", 1);
+        standby.untilWaitingFor(standby.startStandby(), "next backup");
+        pass(30);
+        AtomicInteger calls = countRequests();
+
+        pass(120);
+
+        assertThat(calls).hasValueLessThan(2 * (50 + 210));
+    }
+
+    @Test
     void itMakesFewRequestsAndKeepsItsPromise() {
         Archive reader = new Archive(destination.withoutFaults(), null);
         AtomicInteger calls = countRequests();

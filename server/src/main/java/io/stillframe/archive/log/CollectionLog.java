@@ -137,6 +137,11 @@ public final class CollectionLog implements Keyring.EarlierKeys {
         }
     }
 
+    /** In one reading, which costs a twelfth of a listing. Also false if that next entry has been trimmed or lost. */
+    public boolean hasEntryAfter(long number) {
+        return destination.read(nameOf(number + 1), 0, 1) != null;
+    }
+
     /** In one request. A store that lists in no order may be wrong, and then has the next number taken. */
     public boolean seemsNewest(Entry entry) {
         return destination

@@ -55,6 +55,12 @@ final class Standby {
 
     private static final Duration LAG_WORTH_WAITING = Duration.ofSeconds(3);
 
+    /** For so long after a look has found nothing, the next ones only ask for the log's next entry. */
+    private static final Duration GLANCES_FOR = Duration.ofSeconds(10);
+
+    /** A reading of the collection, and the end of its log just before. */
+    private record Look(Optional<NextRound> found, long logNumber, long atNanos) {}
+
     private final Term term;
     private final ReadTimes times;
     private final Inheritance inheritance;
@@ -247,11 +253,11 @@ final class Standby {
     private CompletableFuture<Job> awaitRound(Job job, PhaseRun run) {
         run.waitFor("the collection's next backup");
         CompletableFuture<Job> next = new CompletableFuture<>();
-        poll(job, run, next);
+        poll(job, run, next, null);
         return next;
     }
 
-    private void poll(Job job, PhaseRun run, CompletableFuture<Job> next) {
+    private void poll(Job job, PhaseRun run, CompletableFuture<Job> next, @Nullable Look last) {
         if (run.isStopped() || term.leader().ended().isDone()) {
             return;
         }
@@ -261,22 +267,31 @@ final class Standby {
         OpenCollection collection = collections.computeIfAbsent(
                 job.id(), _ -> new OpenCollection(term.archives(), job.order().collection()));
         long now = term.time();
-        CompletableFuture<Optional<NextRound>> asked = collection.call(
-                archive -> NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), now));
-        unlessStalled(collection, asked).whenComplete((found, failure) -> {
+        long nowNanos = loop.nanoTime();
+        CompletableFuture<Look> asked = collection.call(archive -> {
+            if (last != null
+                    && last.logNumber() > 0
+                    && nowNanos - last.atNanos() < GLANCES_FOR.toNanos()
+                    && !archive.follower().logGoesOnAfter(last.logNumber())) {
+                return last;
+            }
+            long logNumber = archive.follower().logNumber();
+            return new Look(NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), now), logNumber, nowNanos);
+        });
+        unlessStalled(collection, asked).whenComplete((look, failure) -> {
             if (failure != null) {
                 // A reading that has only stalled leaves its manifests to the next one.
                 if (asked.isDone()) {
                     close(job);
                 }
                 next.completeExceptionally(failure);
-            } else if (found.isPresent()) {
-                Futures.attempt(() -> begin(job, run, found.get())).whenComplete(Futures.into(next));
+            } else if (look.found().isPresent()) {
+                Futures.attempt(() -> begin(job, run, look.found().get())).whenComplete(Futures.into(next));
             } else if (promoted || following.problem() != null) {
                 Job caughtUp = job.with(following.caughtUp());
                 (promoted ? open(caughtUp, run) : completedFuture(caughtUp)).whenComplete(Futures.into(next));
             } else {
-                loop.schedule(POLL_PAUSE, () -> poll(job, run, next));
+                loop.schedule(POLL_PAUSE, () -> poll(job, run, next, look));
             }
         });
     }
