@@ -1,11 +1,11 @@
 package io.stillframe.cli;
 
-import io.stillframe.runtime.Futures;
 import io.stillframe.access.AuditEvent;
 import io.stillframe.access.AuditFile;
 import io.stillframe.archive.Archive;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.runtime.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

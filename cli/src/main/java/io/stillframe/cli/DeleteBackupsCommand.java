@@ -1,14 +1,8 @@
 package io.stillframe.cli;
 
 import io.stillframe.access.AuditEvent;
-import io.stillframe.access.AuditFile;
 import io.stillframe.access.NoteBackupDeletion;
 import io.stillframe.archive.Archive;
-import io.stillframe.protocol.StillframeException;
-import io.stillframe.runtime.Futures;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 
 @Command(name = "delete", description = "Delete backups that no other backup or restore needs. Needs no cluster.")
 final class DeleteBackupsCommand extends AuditedAction {

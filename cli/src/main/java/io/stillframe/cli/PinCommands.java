@@ -2,7 +2,6 @@ package io.stillframe.cli;
 
 import io.stillframe.access.AuditEvent;
 import io.stillframe.access.NoteBackupPin;
-import io.stillframe.archive.Archive;
 import io.stillframe.protocol.Typed;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -79,7 +79,11 @@ public record AuditEvent(
     private record Deletion(String collection, List<String> ids) {}
 
     private record Pin(
-            String collection, String id, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String reason) {}
+            String collection,
+            String id,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String reason) {}
 
     /** The start of a deletion of backups. */
     public static AuditEvent deletion(String who, String from, String collection, List<String> ids) {

@@ -1,9 +1,12 @@
 package io.stillframe.backup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.MixedCollections;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.destination.MemoryDestination.Operation;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
@@ -29,6 +32,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -126,6 +131,53 @@ class ContinuousTest extends ClusterFixture {
         assertThat(cluster.status().warnings()).isEmpty();
         LongStream.iterate(first, moment -> moment < now() - PROMISE_NANOS, moment -> moment + 1_700_000_000L)
                 .forEach(this::assertRestorable);
+    }
+
+    @Test
+    void frequentIncrementalsNeedNoWiderRounds() {
+        begin("*/5 * * * * *");
+
+        for (int second = 0; second < 30; second++) {
+            cluster.write(List.of(TestCluster.key(second)), 30);
+            pass(1);
+        }
+
+        assertThat(archive.list()).noneMatch(backup -> RoundId.levelOf(backup.id()) == 1 && backup.versions() > 0);
+    }
+
+    @Test
+    void aWiderRoundKeepsItsHistoryWhenAnIncrementalGetsPastItsStart() {
+        cluster.set("history.retention", "2s");
+        begin(EVERY_MINUTE);
+        AtomicReference<RoundId> wider = new AtomicReference<>();
+        AtomicBoolean incrementalWaits = new AtomicBoolean();
+        destination.beforeEachCall((operation, name) -> {
+            RoundId round = name.endsWith(".data") ? RoundId.parse(name.split("/", 3)[1]) : null;
+            if (round != null && round.level() == 1 && incrementalWaits.get()) {
+                wider.compareAndSet(null, round);
+            }
+            boolean ofIncremental = operation == Operation.PUT_IF_ABSENT
+                    && name.startsWith("manifests/")
+                    && !name.contains("-round")
+                    && wider.get() == null;
+            incrementalWaits.compareAndSet(false, ofIncremental);
+            if (ofIncremental || (round != null && round.equals(wider.get()))) {
+                throw MemoryDestination.outage();
+            }
+        });
+        for (int second = 0; wider.get() == null; second++) {
+            cluster.write(List.of(TestCluster.key(second)), 30);
+            pass(1);
+        }
+
+        pass(25);
+
+        RoundId overtaken = requireNonNull(wider.get());
+        assertThat(archive.list())
+                .anyMatch(backup -> !RoundId.isRound(backup.id())
+                        && backup.asOf() > overtaken.from()
+                        && backup.asOf() < overtaken.asOf());
+        assertThat(cluster.status().gcThreshold()).isLessThanOrEqualTo(overtaken.from());
     }
 
     @Test

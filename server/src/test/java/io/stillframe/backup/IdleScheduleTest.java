@@ -1,6 +1,5 @@
 package io.stillframe.backup;
 
-import io.stillframe.protocol.Json;
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.UpgradeCalls;
+import io.stillframe.protocol.Json;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;

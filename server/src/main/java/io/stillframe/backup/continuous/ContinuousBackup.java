@@ -15,11 +15,14 @@ import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +60,9 @@ public final class ContinuousBackup implements AutoCloseable {
 
     /** For one usual period of that, they come so often. The watch for a live owner may have used most of the ten seconds. */
     private static final Duration FIRST_PERIOD = Duration.ofSeconds(1);
+
+    /** A wider round exports every change again, which fewer are not worth. After an outage, one round may span a whole fold. */
+    private static final int ROUNDS_PER_FOLD_MIN = 5;
 
     /** What the rounds need of their schedule. */
     public interface Host {
@@ -178,6 +184,9 @@ public final class ContinuousBackup implements AutoCloseable {
     private final Level shortest;
     private final Level wider;
     private final Idleness idleness;
+    /** The times of the last few rounds, oldest first. */
+    private final Deque<Long> lastRounds = new ArrayDeque<>();
+
     private final boolean followsBorrowedFull;
     private final long begunAtNanos;
     private long lastSuccess;
@@ -238,7 +247,7 @@ public final class ContinuousBackup implements AutoCloseable {
         if (shortest.isFree() && asOf > reach.saved() && !idleness.putsOff(reach.saved(), asOf)) {
             startShortest(reach, asOf);
         }
-        if (wider.isFree() && reach.saved() - reach.folded() >= foldNanos) {
+        if (wider.isFree() && isFoldDue(reach)) {
             wider.start(
                     reach.folded(),
                     reach.saved(),
@@ -255,6 +264,11 @@ public final class ContinuousBackup implements AutoCloseable {
     public @Nullable String waitingFor() {
         String ofNodes = shortest.running == null ? null : shortest.running.waitingFor();
         return ofNodes != null ? ofNodes : shortest.trouble;
+    }
+
+    /** Where the rounds that are under way begin. An incremental may have got past that since. */
+    public LongStream startsUnderWay() {
+        return Stream.of(shortest, wider).filter(level -> level.running != null).mapToLong(level -> level.startedFrom);
     }
 
     /** Whether the rounds have found no change since the time. */
@@ -279,11 +293,21 @@ public final class ContinuousBackup implements AutoCloseable {
         collection.close();
     }
 
+    private boolean isFoldDue(Reach reach) {
+        return reach.saved() - reach.folded() >= foldNanos
+                && lastRounds.size() == ROUNDS_PER_FOLD_MIN
+                && lastRounds.getFirst() > reach.folded();
+    }
+
     private void startShortest(Reach reach, long asOf) {
         RoundId ifEmpty = idleness.emptyRound(reach, asOf);
         shortest.start(reach.saved(), asOf, ifEmpty, () -> times.useForRound(asOf), round -> {
             RoundId empty = round.savedAsEmpty() ? ifEmpty : null;
             idleness.onSaved(reach.saved(), asOf, round.foundChanges(), empty);
+            if (lastRounds.size() == ROUNDS_PER_FOLD_MIN) {
+                lastRounds.removeFirst();
+            }
+            lastRounds.addLast(asOf);
             Reach before = host.reach();
             Reach after = empty != null && empty.level() > 0 ? before.atLeast(asOf) : before.withSaved(asOf);
             // Empty rounds delete those that they replace.

@@ -276,7 +276,8 @@ final class Standby {
                 return last;
             }
             long logNumber = archive.follower().logNumber();
-            return new Look(NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), now), logNumber, nowNanos);
+            return new Look(
+                    NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), now), logNumber, nowNanos);
         });
         unlessStalled(collection, asked).whenComplete((look, failure) -> {
             if (failure != null) {

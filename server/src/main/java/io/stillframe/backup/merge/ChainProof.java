@@ -1,6 +1,5 @@
 package io.stillframe.backup.merge;
 
-import java.util.function.LongPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.MergeProofs;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +74,8 @@ public final class ChainProof {
     /** The schedule has saved everything up to this time, and holds the history from there on. */
     private long saved;
 
-    public ChainProof(Term term, long schedule, Crew crew, ProofLedger ledger, LongPredicate isQuietSince, Runnable onProved) {
+    public ChainProof(
+            Term term, long schedule, Crew crew, ProofLedger ledger, LongPredicate isQuietSince, Runnable onProved) {
         this.term = term;
         this.schedule = schedule;
         this.crew = crew;

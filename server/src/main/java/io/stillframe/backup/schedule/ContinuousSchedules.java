@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,12 @@ final class ContinuousSchedules {
         Reach reach = store.reachOf(schedule);
         boolean overdue = term.time() - reach.folded() > 2 * ContinuousBackup.BACKLOG_MAX.toNanos();
         return overdue ? reach.saved() : reach.folded();
+    }
+
+    /** Where its rounds that are under way begin. */
+    LongStream startsUnderWay(Schedule schedule) {
+        ContinuousBackup rounds = running.get(schedule.id());
+        return rounds == null ? LongStream.empty() : rounds.startsUnderWay();
     }
 
     /** An incremental is to start soon, while the gap's history may still be retained. */

@@ -102,7 +102,8 @@ final class HeldHistory {
                 schedule.lastSuccess(),
                 continuous.neededFrom(schedule),
                 store.reachOf(schedule).saved());
-        return ends.sorted()
+        return LongStream.concat(ends, continuous.startsUnderWay(schedule))
+                .sorted()
                 .filter(end -> isRetained(end) && disksAllow(schedule, end))
                 .mapToObj(end -> new Protection(
                         ScheduleStore.owner(schedule.id()), times.historyFor(end), expiryOf(schedule, end)))

@@ -62,7 +62,13 @@ final class MergingSchedules {
     private final Map<Long, State> states = new TreeMap<>();
 
     MergingSchedules(
-            Term term, Coordinator coordinator, ScheduleStore store, Crews crews, CrewMerger merger, Pruning pruning, ContinuousSchedules continuous) {
+            Term term,
+            Coordinator coordinator,
+            ScheduleStore store,
+            Crews crews,
+            CrewMerger merger,
+            Pruning pruning,
+            ContinuousSchedules continuous) {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;
