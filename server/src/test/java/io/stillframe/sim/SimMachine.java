@@ -45,7 +45,7 @@ public final class SimMachine {
         hasTimeService = running;
     }
 
-    boolean isSynchronised() {
+    public boolean isSynchronised() {
         return hasTimeService
                 && Math.abs(wallOffsetNanos) < Duration.ofSeconds(1).toNanos();
     }

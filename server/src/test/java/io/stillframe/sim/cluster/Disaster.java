@@ -2,6 +2,7 @@ package io.stillframe.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.client.AsyncClient;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.meta.Admin;
@@ -28,6 +29,7 @@ final class Disaster {
     private final Terminal terminal;
     private final List<Host> hosts;
     private boolean hasSlowClocks;
+    private boolean showClusterTime;
     private boolean hasSetClocks;
     private boolean hasAcceptedSlowClocks;
 
@@ -40,6 +42,13 @@ final class Disaster {
     /** From now on the repair may be refused for its clocks. */
     void expectSlowClocks() {
         hasSlowClocks = true;
+    }
+
+    /** The manual's first step. The faults have left them wrong, and may have taken cluster time ahead or left it behind. */
+    void setClocksToClusterTime() {
+        showClusterTime = true;
+        long now = terminal.await("the time", AsyncClient::now);
+        hosts.forEach(host -> host.machine.stepWall(Duration.ofNanos(now - host.machine.wallNanos())));
     }
 
     void giveUp(Host host) {
@@ -89,8 +98,12 @@ final class Disaster {
                 simulator.runFor(Duration.ofSeconds(answer.resultNow().waitSeconds() - 1));
                 deadline = simulator.nowNanos() + REPAIR_PATIENCE.toNanos();
             } else if (state.contains("take up the outage") && simulator.nowNanos() > nextHelpNanos) {
-                nextHelpNanos = simulator.nowNanos() + PROBATION_PATIENCE.toNanos();
-                endProbation();
+                if (showClusterTime) {
+                    acceptUnvouchedClocks();
+                } else {
+                    nextHelpNanos = simulator.nowNanos() + PROBATION_PATIENCE.toNanos();
+                    endProbation();
+                }
             } else if (mayLoseMore && faultsLeft > 1 && state.contains("to build") && simulator.chance(0.5)) {
                 faultsLeft = 0;
                 loseAnother();
@@ -138,6 +151,17 @@ final class Disaster {
             simulator.count("slow clocks accepted");
             hasAcceptedSlowClocks = true;
             terminal.sendTo(simulator.pick(survivors()).address, new Admin.AcceptClocks());
+        }
+    }
+
+    /** Cluster time need not be the true time, so clocks that were set to it may have no time service behind them. */
+    private void acceptUnvouchedClocks() {
+        if (survivors().stream().noneMatch(host -> host.machine.isSynchronised())) {
+            simulator.count("clocks accepted that no time service vouches for");
+            survivors().stream()
+                    .filter(host -> !host.holdsUpgradeBack())
+                    .findFirst()
+                    .ifPresent(host -> terminal.sendTo(host.address, new Admin.AcceptClocks()));
         }
     }
 

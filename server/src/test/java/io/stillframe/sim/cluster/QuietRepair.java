@@ -22,9 +22,9 @@ record QuietRepair(Stage stage) implements Activity {
         Simulator simulator = world.simulator();
         Terminal terminal = stage.terminal();
         Bank.requireNothingUnfinished(world, stage.hosts());
-        setClocks();
-        awaitMetadata();
         Disaster disaster = new Disaster(simulator, terminal, stage.hosts());
+        disaster.setClocksToClusterTime();
+        awaitMetadata();
         // The unsound host goes first, since it could be left alone with a replica that differs.
         disaster.victims.add(stage.unsound());
         List<Integer> holders =
@@ -80,11 +80,5 @@ record QuietRepair(Stage stage) implements Activity {
                 .filter(replica -> replica.route().range().id() == METADATA_RANGE)
                 .mapToLong(replica -> replica.appliedIndex())
                 .sum();
-    }
-
-    /** The manual's first step. The faults have left them wrong, and may have taken cluster time ahead. */
-    private void setClocks() {
-        long now = stage.terminal().await("the time", AsyncClient::now);
-        stage.hosts().forEach(host -> host.machine.stepWall(Duration.ofNanos(now - host.machine.wallNanos())));
     }
 }
