@@ -171,6 +171,31 @@ class RunningHashTest {
         requireRepairOf(1, "11");
     }
 
+    /** The leaseholder reports that all keep up before the replica that lost the dispute can report that. */
+    @Test
+    void aRangeIsNotCalledWholeBetweenTheEndOfItsDisputeAndTheRepair() {
+        start(3);
+        int leader = cluster.status().metaLeader();
+        int wrong = leader % 3 + 1;
+        int absent = wrong % 3 + 1;
+        cluster.call(new Admin.MoveLease(KEY, leader));
+        nodes.get(absent).kill();
+        cluster.runFor(SOON);
+        misapplyOn(wrong);
+        cluster.runFor(Duration.ofSeconds(5));
+        nodes.get(wrong).stall("jobs", Duration.ofSeconds(10));
+
+        nodes.get(absent).start();
+        within(Duration.ofSeconds(5), () -> !valueOn(absent).equals("10"));
+        nodes.get(wrong).stall("control", SOON);
+
+        within(Duration.ofMinutes(1), () -> {
+            Admin.Status status = cluster.result(cluster.send(nodes.get(leader), new Admin.GetStatus()));
+            return status.underReplicatedRanges() == 0;
+        });
+        assertThat(valueOn(wrong)).isEqualTo("11");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void whereAllDifferAnOperatorChoosesOne(int right) {

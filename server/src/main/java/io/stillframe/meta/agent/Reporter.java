@@ -5,11 +5,13 @@ import io.stillframe.meta.ClusterView;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.calls.ReportPeriod;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.range.DamageWatch;
 import io.stillframe.range.ReplicaChanges;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -161,6 +163,10 @@ final class Reporter {
                 RangeNews.pageSize(config.tuning(), config.roster().size()));
         // The leader takes the versions as confirmed, so they must outlast a restart.
         ClusterView saved = Objects.requireNonNullElseGet(config.host().viewOnDisk(), config.founding()::firstView);
+        DamageWatch.Needs needs = config.ranges().integrity().damage().needs();
+        Set<Long> disputed = new TreeSet<>(needs.disputed());
+        // One that has lost its dispute is damaged only once it has stopped applying.
+        disputed.addAll(needs.differing());
         Internal.Report report = new Internal.Report(
                 config.self().id(),
                 config.self().address(),
@@ -176,9 +182,9 @@ final class Reporter {
                         ++reports,
                         halting.getAsBoolean(),
                         ranges.unled(),
-                        new TreeSet<>(
-                                config.ranges().integrity().damage().needs().damaged()),
-                        config.host().doubtsNewRanges()),
+                        new TreeSet<>(needs.damaged()),
+                        config.host().doubtsNewRanges(),
+                        disputed),
                 ranges.stretch());
         Duration timeout = Duration.ofNanos(
                 TIMEOUT_PERIODS * ReportPeriod.nanos(config.roster().size()));

@@ -1,5 +1,6 @@
 package io.stillframe.meta.calls;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.ClusterView;
@@ -19,6 +20,7 @@ import io.stillframe.range.ApplyDelays;
 import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -140,9 +142,20 @@ public final class Internal {
      * @param unled the ranges that it no longer serves
      * @param damaged the ranges whose replicas here cannot read all their keys
      * @param doubtsNewRanges whether it has yet to {@linkplain TakeRangeId take an id} since its disk was in doubt
+     * @param disputed the ranges whose replicas here are in a dispute, or have lost one. Release 0.7.1 gives none
      */
     public record Condition(
-            long run, long number, boolean halting, List<Long> unled, Set<Long> damaged, boolean doubtsNewRanges) {}
+            long run,
+            long number,
+            boolean halting,
+            List<Long> unled,
+            Set<Long> damaged,
+            boolean doubtsNewRanges,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Long> disputed) {
+        public Condition {
+            disputed = Objects.requireNonNullElse(disputed, Set.of());
+        }
+    }
 
     /**
      * Release 0.7.1 gives none.

@@ -49,7 +49,8 @@ final class Fitness {
     private static final long RETURN_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Stands for a node that has yet to report. */
-    private static final Internal.Condition UNSTATED = new Internal.Condition(0, 0, false, List.of(), Set.of(), false);
+    private static final Internal.Condition UNSTATED =
+            new Internal.Condition(0, 0, false, List.of(), Set.of(), false, Set.of());
 
     /** Some ranges that stand alike, with the voters that count. */
     record Group(int ranges, boolean holdsKeys, List<Integer> voters, int counted, Availability availability) {}
@@ -117,7 +118,10 @@ final class Fitness {
     /** All ranges, and the metadata group. The cost grows with the number of nodes, and not with that of ranges. */
     List<Group> census() {
         Set<Long> apart = new TreeSet<>(Set.of(RangeDescriptor.META_ID));
-        conditions.values().forEach(condition -> apart.addAll(condition.damaged()));
+        for (Internal.Condition condition : conditions.values()) {
+            apart.addAll(condition.damaged());
+            apart.addAll(condition.disputed());
+        }
         List<Group> groups = new ArrayList<>();
         Map<Cohort, Integer> taken = new HashMap<>();
         for (long rangeId : apart) {
@@ -126,11 +130,7 @@ final class Fitness {
                 Cohort cohort = words.cohortOf(range);
                 taken.merge(cohort, 1, Integer::sum);
                 groups.add(new Group(
-                        1,
-                        range.range().holdsKeys(),
-                        range.voters(),
-                        counted(range).size(),
-                        availability(cohort)));
+                        1, range.range().holdsKeys(), range.voters(), undisputed(range), availability(cohort)));
             }
         }
         for (Words.Tally tally : words.tallies()) {
@@ -143,6 +143,17 @@ final class Fitness {
             }
         }
         return groups;
+    }
+
+    /**
+     * A replica that was last reported in dispute may have lost it since, though its leaseholder says that it keeps up. Placement
+     * still counts it, since it cannot be replaced before the verdict.
+     */
+    private int undisputed(DirectoryEntry range) {
+        return (int) counted(range).stream()
+                .filter(voter ->
+                        !conditions.getOrDefault(voter, UNSTATED).disputed().contains(range.id()))
+                .count();
     }
 
     /** The voters that count, or null if no leaseholder answers for the range. */

@@ -200,7 +200,7 @@ final class StandIn implements Self {
                 null,
                 null);
         Internal.Condition condition =
-                new Internal.Condition(ranges.run(), ++reports, false, ranges.unled(), Set.of(), false);
+                new Internal.Condition(ranges.run(), ++reports, false, ranges.unled(), Set.of(), false, Set.of());
         Internal.Report report = new Internal.Report(
                 nodeId(),
                 address,

@@ -2,9 +2,9 @@ package io.stillframe.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.client.AsyncClient;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
+import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.runtime.Futures;
