@@ -10,6 +10,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.Parts;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.BackupRejected;
@@ -285,7 +286,7 @@ final class Manifests {
         new Holds(destination).signLoan(backup);
         destination.putIfAbsent(name, content, Layout.folderOf(backup.id()));
         if (!Arrays.equals(content, destination.readExpected(name, 0, CheckedJson.BYTES_MAX))) {
-            destination.putInExistingFolder(name, List.of(content), UploadLimits.patient(content.length));
+            destination.putInExistingFolder(name, Parts.of(content), UploadLimits.patient(content.length));
             contentOf(backup);
         }
     }

@@ -6,6 +6,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.Parts;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.archive.format.Keyring;
 import java.util.Arrays;
@@ -37,7 +38,7 @@ public final class Marks {
         archive.ownership().claimExisting(clusterId, random, archive::requireMounted);
         String name = Layout.markOf(backupId);
         if (!destination.putIfAbsent(name, mark(), Layout.IDENTITY)) {
-            destination.putInExistingFolder(name, List.of(mark()), UploadLimits.patient(0));
+            destination.putInExistingFolder(name, Parts.of(mark()), UploadLimits.patient(0));
         }
     }
 

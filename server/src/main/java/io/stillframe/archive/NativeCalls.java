@@ -3,7 +3,9 @@ package io.stillframe.archive;
 import io.stillframe.archive.format.Block;
 import io.stillframe.archive.format.BlockCodec;
 import io.stillframe.archive.format.Footer;
+import io.stillframe.disk.DirectWriter;
 import io.stillframe.disk.PageCache;
+import io.stillframe.environment.CargoBuffers;
 import java.nio.file.Path;
 
 /**
@@ -18,6 +20,8 @@ public final class NativeCalls {
         byte[] block = new byte[Block.SHARED_BYTES_MAX];
         BlockCodec codec = new BlockCodec("rehearsal", null, new byte[Footer.SALT_BYTES]);
         codec.unpack(codec.pack(block, 0), 0, block.length);
+        new CargoBuffers().take(block.length).put(block);
+        DirectWriter.rehearse();
         PageCache.drop(existingFolder);
     }
 }

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ public final class DirectWriter implements AutoCloseable {
         this.descriptor = descriptor;
     }
 
+    /** Links the system call, which takes tens of milliseconds. */
+    public static void rehearse() {
+        ALIGNED.get().clear();
+    }
+
     /** Whether the system, and the size of the directory's blocks, allow such writes. */
     public static boolean suits(Path directory) throws IOException {
         return LibC.LINUX && BLOCK_BYTES % Files.getFileStore(directory).getBlockSize() == 0;
@@ -63,17 +69,30 @@ public final class DirectWriter implements AutoCloseable {
 
     /** Leaves the part's position as it is. */
     public synchronized void append(ByteBuffer part) throws IOException {
-        for (int done = writeInPlace(part); done < part.remaining(); ) {
-            ByteBuffer aligned = ALIGNED.get().clear().put(unwritten);
-            int length = Math.min(aligned.remaining(), part.remaining() - done);
-            aligned.put(part.slice(part.position() + done, length));
-            done += length;
-            int rest = aligned.position() % BLOCK_BYTES;
-            int whole = aligned.position() - rest;
-            unwritten.clear().put(aligned.slice(whole, rest)).flip();
-            write(aligned.slice(0, whole));
+        int done = writeInPlace(part);
+        fileBytes += done;
+        append(List.of(part.slice(part.position() + done, part.remaining() - done)));
+    }
+
+    /** Appends small parts in few writes. Leaves their positions as they are. */
+    public synchronized void append(List<ByteBuffer> parts) throws IOException {
+        ByteBuffer aligned = ALIGNED.get().clear().put(unwritten);
+        for (ByteBuffer part : parts) {
+            for (int done = 0; done < part.remaining(); ) {
+                int length = Math.min(aligned.remaining(), part.remaining() - done);
+                aligned.put(part.slice(part.position() + done, length));
+                done += length;
+                if (!aligned.hasRemaining()) {
+                    write(aligned.flip());
+                    aligned.clear();
+                }
+            }
+            fileBytes += part.remaining();
         }
-        fileBytes += part.remaining();
+        int rest = aligned.position() % BLOCK_BYTES;
+        int whole = aligned.position() - rest;
+        unwritten.clear().put(aligned.slice(whole, rest)).flip();
+        write(aligned.slice(0, whole));
     }
 
     /** Makes the file's contents durable. */

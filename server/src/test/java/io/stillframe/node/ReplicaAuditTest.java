@@ -15,6 +15,7 @@ import io.stillframe.protocol.Version;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,30 @@ class ReplicaAuditTest {
 
         assertThat(show(job).versions()).isEqualTo(show(1).keys());
         assertThat(fingerprintAt(3, asOf)).isEqualTo(right);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"k001/00+", "k001/02+", "k001/10+", "k001/19+"})
+    void aDifferenceIsNoticedInAnyOfThePagesThatAreConfirmedTogether(String extra) {
+        cluster.set("export.page-size", "64KiB");
+        cluster.set("export.from", "leaders");
+        cluster.set("placement.balance", "off");
+        cluster.call(new Admin.MoveLease(Key.of(KEY), 2));
+        cluster.runFor(Duration.ofSeconds(5));
+        long asOf = cluster.put("last", "write");
+        AtomicInteger calls = new AtomicInteger();
+        cluster.simulator
+                .network()
+                .watchFrames(
+                        (_, frame) -> calls.addAndGet(new String(frame, UTF_8).contains("ChecksumExtent") ? 1 : 0));
+        String right = fingerprintAt(1, asOf);
+        assertThat(calls).as("calls for over 20 pages").hasValueBetween(3, 10);
+        Store.Batch batch = cluster.withId(2).disk.store().batch();
+        batch.put(new Version(Key.of(extra), asOf - 1, "wrong".getBytes(UTF_8)));
+        batch.put(new Version(Key.of(extra), asOf + 1, null));
+        batch.commit();
+
+        assertThat(fingerprintAt(2, asOf)).isEqualTo(right);
     }
 
     private String fingerprintAt(long request, long asOf) {

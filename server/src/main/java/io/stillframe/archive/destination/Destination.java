@@ -1,5 +1,6 @@
 package io.stillframe.archive.destination;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,10 +21,10 @@ public interface Destination extends AutoCloseable {
 
     /**
      * The same, but it never makes the file's folder, whose absence means that a share is not mounted. It tries
-     * only once, since the caller must pay for each repeat.
+     * only once, since the caller must pay for each repeat. It leaves the parts' positions as they are.
      */
-    default void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
-        put(name, parts);
+    default void putInExistingFolder(String name, List<ByteBuffer> parts, UploadLimits limits) {
+        put(name, Parts.asArrays(parts));
     }
 
     /** Stores a file unless the name is taken, and says whether it did. Of racing calls, at most one succeeds. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.stillframe.disk.DirectWriter;
 import io.stillframe.disk.Folders;
 import io.stillframe.disk.PageCache;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjLongConsumer;
@@ -47,7 +49,13 @@ public final class DirectoryDestination implements Destination {
     /** Whoever merges as root must leave files that the nodes can read and delete. */
     private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
 
+    private static final Set<String> LOCAL_FILE_SYSTEMS = Set.of("ext4", "xfs");
+
+    /** Finding out takes a reading of all mounts. */
+    private record Disk(Object device, boolean local) {}
+
     private final Path root;
+    private volatile @Nullable Disk lastDisk;
 
     public DirectoryDestination(Path root) {
         this.root = root;
@@ -57,7 +65,7 @@ public final class DirectoryDestination implements Destination {
     public void put(String name, List<byte[]> parts) {
         createFolderOf(name);
         Draft draft = new Draft(root.resolve(name));
-        putThrough(draft, name, parts, UploadLimits.patient(0), () -> shareIfHold(name, draft));
+        putThrough(draft, name, Parts.asBuffers(parts), UploadLimits.patient(0), () -> shareIfHold(name, draft));
     }
 
     private void shareIfHold(String name, Draft draft) {
@@ -71,7 +79,7 @@ public final class DirectoryDestination implements Destination {
     }
 
     @Override
-    public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
+    public void putInExistingFolder(String name, List<ByteBuffer> parts, UploadLimits limits) {
         Draft draft = new Draft(root.resolve(name));
         putThrough(draft, name, parts, limits, () -> {
             if (IS_ROOT) {
@@ -92,7 +100,7 @@ public final class DirectoryDestination implements Destination {
         createFolderOf(name);
         Path target = root.resolve(name);
         try (Draft draft = new Draft(target)) {
-            draft.write(List.of(content), Long.MAX_VALUE, () -> {});
+            draft.write(Parts.of(content), Long.MAX_VALUE, () -> {});
             if (IS_ROOT || !name.startsWith(Layout.DATA + "/")) {
                 giveToOwnerOfData(draft.path);
             }
@@ -192,7 +200,24 @@ public final class DirectoryDestination implements Destination {
         names.stream().map(name -> parent(root.resolve(name))).distinct().forEach(this::settleDeletes);
     }
 
-    private void putThrough(Draft draft, String name, List<byte[]> parts, UploadLimits limits, Runnable check) {
+    /** A share may accept direct writes, and then make each a round trip, or refuse the cut at the file's end. */
+    private boolean isOnLocalDisk(Path file) {
+        try {
+            Object device = Files.getAttribute(file, "unix:dev");
+            Disk known = lastDisk;
+            if (known == null || !known.device().equals(device)) {
+                known = new Disk(
+                        device,
+                        LOCAL_FILE_SYSTEMS.contains(Files.getFileStore(file).type()) && DirectWriter.suits(file));
+                lastDisk = known;
+            }
+            return known.local();
+        } catch (IOException unknown) {
+            return false;
+        }
+    }
+
+    private void putThrough(Draft draft, String name, List<ByteBuffer> parts, UploadLimits limits, Runnable check) {
         Path target = root.resolve(name);
         try (draft) {
             draft.write(parts, limits.bytesPerSecond(), check);
@@ -344,7 +369,7 @@ public final class DirectoryDestination implements Destination {
     }
 
     /** A file under a temporary name beside the given path. Closing removes that name. */
-    private static final class Draft implements AutoCloseable {
+    private final class Draft implements AutoCloseable {
         private final Path path;
 
         Draft(Path target) {
@@ -352,13 +377,15 @@ public final class DirectoryDestination implements Destination {
             path = target.resolveSibling("%s.%016x%s".formatted(target.getFileName(), unique, Layout.DRAFT_SUFFIX));
         }
 
-        void write(List<byte[]> parts, long bytesPerSecond, Runnable onceCreated) throws IOException {
+        void write(List<ByteBuffer> parts, long bytesPerSecond, Runnable onceCreated) throws IOException {
             try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
                 onceCreated.run();
-                new PacedWriter(file, bytesPerSecond).write(parts);
-                file.force(true);
-                if (file.size() >= PageCache.WORTH_DROPPING_BYTES) {
-                    PageCache.drop(path);
+                boolean large = parts.stream().mapToLong(ByteBuffer::remaining).sum() >= PageCache.WORTH_DROPPING_BYTES;
+                try (DirectWriter direct = large && isOnLocalDisk(path) ? DirectWriter.open(path) : null) {
+                    new PacedWriter(file, direct, bytesPerSecond).write(parts);
+                    if (large && direct == null) {
+                        PageCache.drop(path);
+                    }
                 }
             }
         }

@@ -32,21 +32,21 @@ final class S3Body {
         }
     };
 
-    private final List<byte[]> parts;
+    private final List<ByteBuffer> parts;
     private final long bytesPerSecond;
     private UploadPace pace = new UploadPace(Long.MAX_VALUE);
 
-    S3Body(List<byte[]> parts) {
+    S3Body(List<ByteBuffer> parts) {
         this(parts, Long.MAX_VALUE);
     }
 
-    S3Body(List<byte[]> parts, long bytesPerSecond) {
+    S3Body(List<ByteBuffer> parts, long bytesPerSecond) {
         this.parts = parts;
         this.bytesPerSecond = bytesPerSecond;
     }
 
     long bytes() {
-        return parts.stream().mapToLong(part -> part.length).sum();
+        return parts.stream().mapToLong(ByteBuffer::remaining).sum();
     }
 
     void paceIn(AwsRequestOverrideConfiguration.Builder request) {
@@ -61,9 +61,9 @@ final class S3Body {
     String md5() {
         try {
             MessageDigest md5 = MessageDigest.getInstance("MD5");
-            for (byte[] part : parts) {
+            for (ByteBuffer part : parts) {
                 Courtesy.giveWay();
-                md5.update(part);
+                md5.update(part.duplicate());
             }
             return Base64.getEncoder().encodeToString(md5.digest());
         } catch (NoSuchAlgorithmException e) {
@@ -74,13 +74,13 @@ final class S3Body {
     /** In base64. */
     String crc32c() {
         CRC32C checksum = new CRC32C();
-        parts.forEach(checksum::update);
+        parts.forEach(part -> checksum.update(part.duplicate()));
         ByteBuffer bigEndian = ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue());
         return Base64.getEncoder().encodeToString(bigEndian.array());
     }
 
     private final class Pass extends InputStream {
-        private final Iterator<byte[]> unread = parts.iterator();
+        private final Iterator<ByteBuffer> unread = parts.iterator();
         private ByteBuffer part = ByteBuffer.allocate(0);
         private long readBytes;
 
@@ -105,7 +105,7 @@ final class S3Body {
                 if (pace.endsSlice(readBytes)) {
                     pace.awaitNextSlice(readBytes);
                 }
-                part = ByteBuffer.wrap(unread.next());
+                part = unread.next().duplicate();
                 readBytes += part.remaining();
             }
             return part.hasRemaining();

@@ -3,6 +3,7 @@ package io.stillframe.archive.destination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stillframe.archive.destination.S3Errors.Action;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ final class S3Destination implements Destination {
 
     @Override
     public void put(String name, List<byte[]> parts) {
-        S3Body body = new S3Body(parts);
+        S3Body body = new S3Body(Parts.asBuffers(parts));
         bucket.call(
                 Action.WRITE,
                 name,
@@ -77,7 +78,7 @@ final class S3Destination implements Destination {
     }
 
     @Override
-    public void putInExistingFolder(String name, List<byte[]> parts, UploadLimits limits) {
+    public void putInExistingFolder(String name, List<ByteBuffer> parts, UploadLimits limits) {
         bucket.call(Action.WRITE, name, _ -> {
             bucket.uploader().put(putRequest(name).build(), parts, limits);
             return true;
@@ -280,7 +281,7 @@ final class S3Destination implements Destination {
     }
 
     private boolean create(S3Client s3, String name, byte[] content) {
-        S3Body body = new S3Body(List.of(content));
+        S3Body body = new S3Body(Parts.of(content));
         try {
             s3.putObject(
                     putRequest(name).contentMD5(body.md5()).ifNoneMatch("*").build(), body.content());

@@ -48,7 +48,7 @@ final class S3Rehearsal implements SdkHttpClient {
         S3Clients clients = new S3Clients(location, credentials, S3Clients.Timeouts.DEFAULT, unconnected);
         try (Destination destination = new S3Destination(location, clients)) {
             byte[] content = new byte[1];
-            destination.putInExistingFolder(NAME, List.of(content), UploadLimits.patient(0));
+            destination.putInExistingFolder(NAME, Parts.of(content), UploadLimits.patient(0));
             destination.putIfAbsent(NAME, content);
             destination.read(NAME, 0, 1);
             destination.list(Layout.DATA);

@@ -1,5 +1,6 @@
 package io.stillframe.archive.destination;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -35,7 +36,7 @@ final class S3Uploader implements AutoCloseable {
         this.client = client;
     }
 
-    void put(PutObjectRequest file, List<byte[]> parts, UploadLimits limits) {
+    void put(PutObjectRequest file, List<ByteBuffer> parts, UploadLimits limits) {
         S3Body body = new S3Body(parts, limits.bytesPerSecond());
         Checksums checksums = body.bytes() < LARGE_FILE_BYTES ? Checksums.MD5 : forLargeFiles;
         if (checksums != Checksums.MD5 && tryWithCrc32c(file, body, limits, checksums == Checksums.BOTH)) {

@@ -90,7 +90,6 @@ public final class DataFileWriter {
         }
         uploading = true;
         if (storedBytes > 0) {
-            parts.end();
             storer.store(name, parts, limits);
             parts.recycle();
         }

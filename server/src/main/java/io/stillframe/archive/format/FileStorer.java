@@ -2,14 +2,16 @@ package io.stillframe.archive.format;
 
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.Parts;
 import io.stillframe.archive.destination.UploadLimits;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Stores a backup's files. */
 interface FileStorer {
     /** Throws {@link BackupRejected} if the file may not be stored. */
-    void store(String name, List<byte[]> parts, UploadLimits limits);
+    void store(String name, List<ByteBuffer> parts, UploadLimits limits);
 
     /**
      * Keeps plain files out of an encrypted collection. A job without a key can run for hours, and meanwhile an encrypted
@@ -29,7 +31,7 @@ interface FileStorer {
     static FileStorer inNewFolder(Destination destination) {
         return (name, parts, _) -> {
             ByteArrayOutputStream content = new ByteArrayOutputStream();
-            parts.forEach(content::writeBytes);
+            Parts.asArrays(parts).forEach(content::writeBytes);
             destination.putIfAbsent(name, content.toByteArray(), Layout.LOG);
         };
     }

@@ -4,11 +4,11 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.Parts;
 import io.stillframe.archive.destination.UploadLimits;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Small files whose one record may hold keys or hashes of the data, and so is encrypted if the collection is. */
@@ -27,7 +27,7 @@ public record SealedFiles(Destination destination, Keyring keys) {
     public void put(String name, Object record) {
         byte[] content = encode(name, record);
         try {
-            destination.putInExistingFolder(name, List.of(content), UploadLimits.patient(content.length));
+            destination.putInExistingFolder(name, Parts.of(content), UploadLimits.patient(content.length));
         } catch (ArchiveException failure) {
             if (!destination.putIfAbsent(name, content, Layout.LOG)) {
                 throw failure;

@@ -87,9 +87,25 @@ public final class Admission implements AutoCloseable {
 
     /** The same for a page that has room for only so many bytes. */
     public <T> CompletableFuture<T> submit(long job, int bytesMax, PageWork<T> work) {
+        return queue(job, false, new Waiter<>(bytesMax, work, new CompletableFuture<>()));
+    }
+
+    /**
+     * The same for a page that adds to a file. It goes before its job's pages that would begin one, so a job that waits
+     * for a rate fills one file at a time, and not one for each slot.
+     */
+    public <T> CompletableFuture<T> submitFurther(long job, int bytesMax, PageWork<T> work) {
+        return queue(job, true, new Waiter<>(bytesMax, work, new CompletableFuture<>()));
+    }
+
+    private <T> CompletableFuture<T> queue(long job, boolean first, Waiter<T> waiter) {
         requireHoldingNothing();
-        Waiter<T> waiter = new Waiter<>(bytesMax, work, new CompletableFuture<>());
-        turns.computeIfAbsent(job, _ -> new ArrayDeque<>()).add(waiter);
+        Deque<Waiter<?>> waiters = turns.computeIfAbsent(job, _ -> new ArrayDeque<>());
+        if (first) {
+            waiters.addFirst(waiter);
+        } else {
+            waiters.addLast(waiter);
+        }
         admit();
         return waiter.result();
     }

@@ -32,7 +32,7 @@ final class Batch implements AutoCloseable {
     private final Reservation memory;
     private final long expiredBy;
     private final long fileBytes;
-    private final long openedAtNanos;
+    private long startedAtNanos;
 
     /** What the latest run of consecutive pages covers. */
     private @Nullable Extent open;
@@ -46,12 +46,11 @@ final class Batch implements AutoCloseable {
     private Totals totals = Totals.NONE;
 
     /** It leaves out the versions that have expired by that time, unless it is 0. */
-    Batch(Sink sink, long expiredBy, Reservation memory, long nowNanos) {
+    Batch(Sink sink, long expiredBy, Reservation memory) {
         this.sink = sink;
         this.expiredBy = expiredBy;
         this.memory = memory;
         this.fileBytes = memory.bytes() / MEMORY_PER_FILE_BYTE;
-        this.openedAtNanos = nowNanos;
     }
 
     /** Adds the next pack of the page that starts at the cursor. */
@@ -118,12 +117,21 @@ final class Batch implements AutoCloseable {
         return extents == 0;
     }
 
+    /** Call it once the first page is in. Until then a crash would lose nothing. */
+    void startAging(long nowNanos) {
+        startedAtNanos = nowNanos;
+    }
+
+    /** It must not be empty. */
     boolean isOld(long nowNanos) {
-        return nowNanos - openedAtNanos >= AGE_MAX.toNanos();
+        return nowNanos - startedAtNanos >= AGE_MAX.toNanos();
     }
 
     boolean isDue(long nowNanos, double shareOfFile) {
-        return sink.bytes() >= shareOfFile * fileBytes || sink.isFull() || extents >= EXTENTS_MAX || isOld(nowNanos);
+        return sink.bytes() >= shareOfFile * fileBytes
+                || sink.isFull()
+                || extents >= EXTENTS_MAX
+                || (!isEmpty() && isOld(nowNanos));
     }
 
     /** May wait for the destination, and may be repeated after a failure. */

@@ -183,9 +183,7 @@ final class ExportWorker implements Worker {
             throw Invariants.broken("no lane starts before the sinks are ready");
         }
         Reservation memory = node.tryReserve(this, uploads, uploads.fileBytes() * Batch.MEMORY_PER_FILE_BYTE);
-        return memory == null
-                ? null
-                : new Batch(sinks.get(), expiredBy, memory, node.loop().nanoTime());
+        return memory == null ? null : new Batch(sinks.get(), expiredBy, memory);
     }
 
     /** Stores the batch, and reports it only once it is durable and confirmed. False if too many are being stored already. */

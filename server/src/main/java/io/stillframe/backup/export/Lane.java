@@ -2,6 +2,7 @@ package io.stillframe.backup.export;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.Permit;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Extent;
@@ -12,6 +13,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Invariants;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +27,32 @@ final class Lane {
     /** An extent that has lasted this long is worth sharing with an idle lane or node. */
     private static final Duration HALVE_AFTER = Duration.ofMillis(100);
 
-    /** Pages are confirmed while the next are read, but the other replicas must not be left behind. */
-    private static final int UNCONFIRMED_BYTES_MAX = 2 << 20;
+    /**
+     * Asking another replica costs as much as reading a small page, and throttled pages are small. So consecutive ones
+     * are confirmed together, once they have this many bytes. See journal/export-memory.md.
+     */
+    private static final int STRETCH_BYTES = 3 << 20;
 
-    private static final int UNCONFIRMED_BYTES_PER_PAGE = 64 << 10;
+    /** A slow lane asks after every page, since its replica may move while it waits for the next. */
+    private static final Duration ASK_EVERY = Duration.ofMillis(250);
+
+    /** Pages are confirmed while the next are read, but the other replicas must not be left behind. */
+    private static final int UNCONFIRMED_BYTES_MAX = 2 * STRETCH_BYTES;
+
+    private static final int UNCONFIRMED_BYTES_PER_CALL = UNCONFIRMED_BYTES_MAX / 32;
 
     /** What is left of an extent after a page, and a key that divides that about evenly, if one was asked for. */
     private record Rest(@Nullable Extent extent, @Nullable Key middle, Done done) {}
 
-    private record Done(Extent extent, PageChecksum checksum, long scannedBytes) {}
+    private record Done(Extent extent, PageChecksum checksum, long scannedBytes) {
+        Done followedBy(Done next) {
+            Invariants.check(extent.isFollowedBy(next.extent), "pages that are confirmed together are consecutive");
+            return new Done(
+                    extent.withEnd(next.extent.end()),
+                    checksum.followedBy(next.checksum),
+                    scannedBytes + next.scannedBytes);
+        }
+    }
 
     private final ExportWorker worker;
     private final Exporter node;
@@ -50,6 +69,11 @@ final class Lane {
     /** The keys of the replica that is known to be sealed. */
     private @Nullable Span sealed;
 
+    /** The batch's last pages, which no other replica has been asked about. */
+    private @Nullable Done stretch;
+
+    private long askAtNanos;
+    private boolean pageIsFirst;
     private boolean sealing;
     private boolean advancedSinceSeal;
     private long halveAtNanos;
@@ -63,6 +87,7 @@ final class Lane {
         this.worker = worker;
         this.node = node;
         this.assignment = assignment;
+        this.askAtNanos = now();
     }
 
     boolean hasExtent() {
@@ -99,7 +124,7 @@ final class Lane {
         if (extent == null || sealing || awaitsConfirmation()) {
             return;
         }
-        if (sealed == null || !sealed.contains(extent.start().key())) {
+        if (!isSealedAtNextPage()) {
             seal(extent);
         } else {
             queuePage(extent);
@@ -115,6 +140,7 @@ final class Lane {
     /** A page that is still queued gives way to a checkpoint that is due, since at a low rate it may wait minutes. */
     private boolean isBetweenPages() {
         if (page != null
+                && !pageIsFirst
                 && batch != null
                 && batch.isOld(now())
                 && node.admission().withdraw(assignment.job(), page)) {
@@ -130,6 +156,7 @@ final class Lane {
     }
 
     private boolean endBatch(Batch ended) {
+        confirmStretch();
         if (ended.isEmpty()) {
             ended.close();
         } else if (!worker.tryStore(ended)) {
@@ -164,8 +191,11 @@ final class Lane {
             halveAtNanos = now() + HALVE_AFTER.toNanos();
         }
         batch = into;
-        page = node.admission()
-                .submit(assignment.job(), into.pageBytesMax(), permit -> readPage(permit, from, into, halve));
+        Admission.PageWork<Rest> work = permit -> readPage(permit, from, into, halve);
+        pageIsFirst = into.isEmpty();
+        page = pageIsFirst
+                ? node.admission().submit(assignment.job(), into.pageBytesMax(), work)
+                : node.admission().submitFurther(assignment.job(), into.pageBytesMax(), work);
         page.whenCompleteAsync((rest, failure) -> onPage(from, rest, failure), node.loop());
     }
 
@@ -190,19 +220,38 @@ final class Lane {
         if (assignment.isStopped()) {
             stop();
         } else if (failure != null) {
+            confirmStretch();
             onFailure(from, failure);
         } else if (rest != null) {
             advancedSinceSeal = true;
-            confirm(rest.done());
+            if (pageIsFirst) {
+                requireNonNull(batch).startAging(now());
+            }
+            stretch = stretch == null ? rest.done() : stretch.followedBy(rest.done());
             extent = rest.extent();
+            if (!isSealedAtNextPage() || stretch.scannedBytes() >= STRETCH_BYTES || now() - askAtNanos >= 0) {
+                confirmStretch();
+            }
             halve(rest.middle());
         }
         advance();
         worker.noteActivity();
     }
 
-    private void confirm(Done done) {
-        long bytes = done.scannedBytes() + UNCONFIRMED_BYTES_PER_PAGE;
+    private boolean isSealedAtNextPage() {
+        return extent != null
+                && sealed != null
+                && sealed.contains(extent.start().key());
+    }
+
+    private void confirmStretch() {
+        Done done = stretch;
+        if (done == null) {
+            return;
+        }
+        stretch = null;
+        askAtNanos = now() + ASK_EVERY.toNanos();
+        long bytes = done.scannedBytes() + UNCONFIRMED_BYTES_PER_CALL;
         unconfirmedBytes += bytes;
         requireNonNull(batch)
                 .awaitAlso(worker.confirm(done.extent(), done.checksum(), () -> unconfirmedBytes -= bytes));

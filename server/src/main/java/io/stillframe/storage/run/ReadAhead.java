@@ -54,6 +54,7 @@ final class ReadAhead {
     private long bytes;
     private long spareBytes;
     private long period;
+    private boolean scannedInPeriod;
 
     /** Stored blocks, from this offset in their file. */
     static final class Window {
@@ -135,6 +136,7 @@ final class ReadAhead {
 
     /** A buffer for a scan to expand its blocks into. */
     synchronized Bytes takeRows() {
+        scannedInPeriod = true;
         return spareRows.isEmpty() ? new Bytes() : spareRows.pop();
     }
 
@@ -155,11 +157,22 @@ final class ReadAhead {
         return page;
     }
 
+    /** The scan has left the page behind. If it stayed until the period ends, the collector would promote it. */
+    synchronized void passPage(Segment segment, int number) {
+        Kept found = kept.remove(new Place(segment, true, number));
+        if (found != null) {
+            onRemoved(found);
+        }
+    }
+
     /** Lets go of what nobody has used since the last call. */
     synchronized void endPeriod() {
-        sparesByLength.clear();
-        spareBytes = 0;
-        spareRows.clear();
+        if (!scannedInPeriod) {
+            sparesByLength.clear();
+            spareBytes = 0;
+            spareRows.clear();
+        }
+        scannedInPeriod = false;
         while (!kept.isEmpty() && kept.firstEntry().getValue().period() < period) {
             onRemoved(kept.pollFirstEntry().getValue());
         }

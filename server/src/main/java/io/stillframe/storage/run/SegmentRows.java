@@ -151,6 +151,9 @@ final class SegmentRows extends RowSource {
 
     /** Opens the first useful page from this one on. If there is none, the source is exhausted. */
     private boolean open(int first) {
+        if (access == Access.BULK && page != null && pageNumber < lastPage) {
+            readAhead().passPage(segment, pageNumber);
+        }
         pageNumber = first;
         while (pageNumber <= lastPage && !root.mayUse(pageNumber, selection)) {
             pageNumber++;

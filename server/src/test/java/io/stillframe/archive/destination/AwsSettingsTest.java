@@ -129,7 +129,7 @@ class AwsSettingsTest {
         try (Tunnel proxy = new Tunnel();
                 Destination with = open(Map.of("AWS_CA_BUNDLE", authority.toString(), "HTTPS_PROXY", proxy.url()));
                 Destination without = open(Map.of("HTTPS_PROXY", proxy.url().replaceFirst("me:.*@", "")))) {
-            with.putInExistingFolder("other/file", List.of(new byte[] {7}), UploadLimits.patient(0));
+            with.putInExistingFolder("other/file", Parts.of(new byte[] {7}), UploadLimits.patient(0));
 
             assertThat(with.read("other/file", 0, 9)).containsExactly(7);
             assertThat(proxy.tunnels).hasSize(2);

@@ -9,23 +9,28 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.sun.security.auth.module.UnixSystem;
 import io.stillframe.archive.Archive;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryDestinationTest extends DestinationContract {
     @TempDir
@@ -34,6 +39,23 @@ class DirectoryDestinationTest extends DestinationContract {
     @Override
     Destination destination() {
         return Destinations.open(folder.resolve("new collection").toString());
+    }
+
+    /** On a local disk it is written past the page cache, in whole blocks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, (1 << 20) + 1, 3_000_001})
+    void aLargeFileHasExactlyItsPartsWhichCanBeStoredAgain(int bytes) throws IOException {
+        byte[] content = new byte[bytes];
+        new Random(bytes).nextBytes(content);
+        ByteBuffer whole = ByteBuffer.allocateDirect(bytes).put(content);
+        List<ByteBuffer> parts = IntStream.iterate(0, at -> at < bytes, at -> at + 70_001)
+                .mapToObj(at -> whole.slice(at, Math.min(70_001, bytes - at)))
+                .toList();
+
+        for (String name : List.of("first", "second")) {
+            new DirectoryDestination(folder).putInExistingFolder(name, parts, UploadLimits.patient(bytes));
+            assertThat(folder.resolve(name)).hasBinaryContent(content);
+        }
     }
 
     /** Linux refuses a link to a folder with EPERM, which is also its answer on a file system that has no links. */

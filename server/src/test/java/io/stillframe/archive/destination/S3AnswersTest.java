@@ -13,6 +13,7 @@ import io.stillframe.archive.Archive;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -29,8 +30,8 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 
 /** Answers that a real store on loopback cannot be made to give. */
 class S3AnswersTest {
-    private static final List<byte[]> FILE = List.of(new byte[10]);
-    private static final List<byte[]> ZEROS = Collections.nCopies(16, new byte[64 << 10]);
+    private static final List<ByteBuffer> FILE = Parts.of(new byte[10]);
+    private static final List<ByteBuffer> ZEROS = Collections.nCopies(16, ByteBuffer.allocateDirect(64 << 10));
     private static final String ZEROS_CRC32C = "FCmMEg==";
     private static final String ZEROS_MD5 = "ttgbNgpWctgMJ0MPORU+LA==";
 
@@ -170,10 +171,10 @@ class S3AnswersTest {
     @Test
     void aCallThatOutlivesItsCollectionFailsInPlainWords() {
         handler = exchange -> answer(exchange, 200, "");
-        destination.put("file", FILE);
+        destination.put("file", Parts.asArrays(FILE));
         destination.close();
 
-        assertThatThrownBy(() -> destination.put("file", FILE))
+        assertThatThrownBy(() -> destination.put("file", Parts.asArrays(FILE)))
                 .isInstanceOf(ArchiveException.class)
                 .hasMessageEndingWith("has been closed");
     }

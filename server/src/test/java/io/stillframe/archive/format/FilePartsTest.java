@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.DirectoryDestination;
+import io.stillframe.archive.destination.Parts;
+import io.stillframe.archive.destination.UploadLimits;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -19,14 +22,15 @@ class FilePartsTest {
     void anAbandonedFileIsNeverStoredInPart(@TempDir Path folder) {
         FileParts parts = new FileParts();
         parts.append(new byte[4 << 20], 4 << 20);
-        Iterator<byte[]> hung = parts.iterator();
-        assertThat(hung.next()).hasSize(FileParts.PART_BYTES_MAX);
+        Iterator<ByteBuffer> hung = parts.iterator();
+        assertThat(hung.next().remaining()).isEqualTo(FileParts.PART_BYTES_MAX);
 
         parts.abandon();
 
         assertThat(hung.hasNext()).isTrue();
         assertThatThrownBy(hung::next).isInstanceOf(ArchiveException.class);
-        assertThatThrownBy(() -> new DirectoryDestination(folder).put("file", parts))
+        assertThatThrownBy(() ->
+                        new DirectoryDestination(folder).putInExistingFolder("file", parts, UploadLimits.patient(0)))
                 .isInstanceOf(ArchiveException.class);
         assertThat(folder).isEmptyDirectory();
     }
@@ -46,14 +50,12 @@ class FilePartsTest {
                 parts.append(bytes, length);
                 expected.write(bytes, 0, length);
             }
-            parts.end();
             open.add(parts);
             contents.add(expected.toByteArray());
             if (open.size() == 3) {
                 FileParts oldest = open.removeFirst();
                 ByteArrayOutputStream stored = new ByteArrayOutputStream();
-                oldest.end();
-                oldest.forEach(stored::writeBytes);
+                Parts.asArrays(oldest).forEach(stored::writeBytes);
                 assertThat(stored.toByteArray()).isEqualTo(contents.removeFirst());
                 oldest.recycle();
             }

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +100,28 @@ class AdmissionTest {
 
         for (int second = 0; second < 10; second++) {
             assertThat(scannedInASecond()).isBetween(rate * 9 / 10, rate * 11 / 10);
+        }
+    }
+
+    @Test
+    void aJobThatWaitsForItsRateFillsOneFileAtATime() {
+        configure(fixed(MIB));
+        List<Integer> files = new ArrayList<>();
+        loop.execute(() -> IntStream.range(0, 4).forEach(file -> fill(file, 0, files)));
+        simulator.runFor(ofSeconds(2));
+
+        assertThat(files).hasSize(4 * 5).isSorted();
+    }
+
+    private void fill(int file, int pages, List<Integer> order) {
+        if (pages < 5) {
+            (pages == 0
+                            ? admission.submit(1, MIB, AdmissionTest::read)
+                            : admission.submitFurther(1, MIB, AdmissionTest::read))
+                    .thenRun(() -> {
+                        order.add(file);
+                        fill(file, pages + 1, order);
+                    });
         }
     }
 

@@ -29,8 +29,7 @@ class ConfirmedChecksumTest {
     private final Batch batch = new Batch(
             new Sink.ToFile(new Archive(destination, null).newFile("backup", new Random(1))),
             0,
-            new MemoryBudget("test", 1 << 20).reserveRegardless(1 << 20),
-            0);
+            new MemoryBudget("test", 1 << 20).reserveRegardless(1 << 20));
 
     @Test
     void thePagesChecksumsAddUpToThePieces() {
