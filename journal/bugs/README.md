@@ -308,6 +308,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A retention that was raised before the upgrade hid outages](a-retention-raised-before-the-upgrade-hid-outages.md)
 - [An outage of under a minute was believed at once](short-outage-is-believed.md)
 - [Cluster time lagged beside a node that knows no probation](time-lags-beside-an-old-node.md)
+- [A compaction's past runs filled the heap](past-runs-fill-the-heap.md)
 
 ## Old disks and reboots
 

@@ -43,6 +43,23 @@ class CompactionTest {
     }
 
     @Test
+    void slicesThatOnlyChangeRunsShareTheirSteps() {
+        int lanes = 50;
+        int runs = 6;
+        for (int run = 0; run < runs; run++) {
+            int offset = run * 10;
+            write(IntStream.range(0, 10 * lanes).map(i -> i / 10 * 1000 + offset + i % 10));
+            subject.store.flush();
+        }
+        long before = subject.changesOfCatalog();
+        subject.runtime.runFor(Duration.ofSeconds(20));
+
+        assertThat(subject.runs()).isLessThan(runs);
+        assertThat(subject.changesOfCatalog() - before).isLessThan(lanes);
+        assertHoldsEveryVersion();
+    }
+
+    @Test
     void aHotKeysHistoryIsFoundAtEveryMomentThoughItSpansSegments() {
         for (int round = 0; round < 100; round++) {
             write(IntStream.range(0, 40).map(i -> i % 4 == 0 ? random.nextInt(10) : 5));

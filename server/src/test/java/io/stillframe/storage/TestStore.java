@@ -210,6 +210,10 @@ public final class TestStore implements AutoCloseable {
         return disk.folder();
     }
 
+    long changesOfCatalog() {
+        return ((MemoryEngine) disk.engine()).survivableStates().getLast().sequence();
+    }
+
     int runs() {
         return ((MvccStore) store).runs().size();
     }

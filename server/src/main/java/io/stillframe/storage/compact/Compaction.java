@@ -14,6 +14,7 @@ import io.stillframe.storage.run.SegmentWriter;
 import io.stillframe.storage.run.Slice;
 import io.stillframe.storage.run.StoreSizes;
 import io.stillframe.storage.run.Stored;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ final class Compaction {
 
     /** Rewriting gives way to moving after this many times the least that is worth moving. */
     private static final int LEAD_FACTOR = 4;
+
+    /** A step copies the arrays of every run that it changes, so it moves several slices for that price. */
+    private static final int MOVES_MAX = 32;
 
     private final Catalog catalog;
     private final StoreSizes sizes;
@@ -90,14 +94,10 @@ final class Compaction {
         if (!rows.hasRow()) {
             return new Step(inputs, left, List.of(), 0, 0);
         }
-        Slice movable = movableLead(rows);
-        if (movable != null) {
-            return new Step(
-                    inputs,
-                    left.upTo(movable.interval().end()),
-                    List.of(movable),
-                    0,
-                    (long) inputs.size() * sizes.blockBytes());
+        List<Slice> moved = movableLeads(inputs, rows);
+        if (!moved.isEmpty()) {
+            long bytesRead = (long) moved.size() * inputs.size() * sizes.blockBytes();
+            return new Step(inputs, left.upTo(moved.getLast().interval().end()), moved, 0, bytesRead);
         }
         SegmentWriter writer = catalog.newSegment();
         GarbageFilter filter = new GarbageFilter(rows, kept, guard, stored.beneath(inputs.getFirst()), left.start());
@@ -125,10 +125,26 @@ final class Compaction {
         return true;
     }
 
+    /** As many in a row as one step may take. */
+    private List<Slice> movableLeads(List<Run> inputs, MergedRows first) {
+        List<Slice> leads = new ArrayList<>();
+        for (Slice lead = movableLead(first, left); lead != null; ) {
+            leads.add(lead);
+            Interval rest = left.after(lead.interval().end());
+            if (leads.size() == MOVES_MAX || rest.isEmpty()) {
+                break;
+            }
+            giveWay.run();
+            MergedRows rows = RunRows.merged(inputs, rest);
+            lead = rows.hasRow() ? movableLead(rows, rest) : null;
+        }
+        return leads;
+    }
+
     /** The leader's rows up to the first key that another run has, if they may stay in their file. */
-    private @Nullable Slice movableLead(MergedRows rows) {
+    private @Nullable Slice movableLead(MergedRows rows, Interval within) {
         Interval lead =
-                left.after(rows.position()).upTo(Cursor.at(rows.endOfLead().key()));
+                within.after(rows.position()).upTo(Cursor.at(rows.endOfLead().key()));
         if (lead.isEmpty()) {
             return null;
         }
@@ -175,6 +191,6 @@ final class Compaction {
     private boolean isWorthMoving(MergedRows rows, long leadBytes) {
         return goal == Goal.FEWER_RUNS
                 ? leadBytes >= (long) LEAD_FACTOR * sizes.movedBytesMin()
-                : ((RunRows) rows.leader()).isAtStartOfSlice() && movableLead(rows) != null;
+                : ((RunRows) rows.leader()).isAtStartOfSlice() && movableLead(rows, left) != null;
     }
 }

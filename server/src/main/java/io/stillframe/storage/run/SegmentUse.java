@@ -22,7 +22,8 @@ final class SegmentUse {
 
     private record Share(int slices, long bytes, int ceilings) {}
 
-    private record Retired(Stored state, List<Segment> unused) {}
+    /** It keeps only the state's pins, since a compaction can replace thousands of long runs before the files go. */
+    private record Retired(Pins pins, List<Segment> unused) {}
 
     Set<Segment> segments() {
         return shares.keySet();
@@ -45,15 +46,15 @@ final class SegmentUse {
                 unused.add(slice.segment());
             }
         }
-        if (lastUser.isPinned() || !unused.isEmpty()) {
-            retired.add(new Retired(lastUser, unused));
+        if (lastUser.pins().areHeld() || !unused.isEmpty()) {
+            retired.add(new Retired(lastUser.pins(), unused));
         }
     }
 
     /** The segments that no reader can reach any more. A crash could, until the engine has been flushed. */
     List<Segment> takeUnreachable() {
         List<Segment> unreachable = new ArrayList<>();
-        while (!retired.isEmpty() && !retired.getFirst().state().isPinned()) {
+        while (!retired.isEmpty() && !retired.getFirst().pins().areHeld()) {
             unreachable.addAll(retired.removeFirst().unused());
         }
         return unreachable;

@@ -5,7 +5,6 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.base.Engine;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /** One state of all that is outside the memtables. Its files stay for as long as anyone has it pinned. */
@@ -29,8 +28,7 @@ public final class Stored {
     private final Engine.View engine;
     private final long generation;
 
-    /** Starts with the pin of the {@link Catalog}, which holds it until there is a newer state. */
-    private final AtomicInteger pins = new AtomicInteger(1);
+    private final Pins pins = new Pins();
 
     Stored(List<Run> runs, RecentKeys.View recentKeys, Engine.View engine, long generation) {
         this.generation = generation;
@@ -89,16 +87,16 @@ public final class Stored {
     }
 
     public boolean tryPin() {
-        return pins.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+        return pins.tryAdd();
     }
 
     public void unpin() {
-        if (pins.decrementAndGet() == 0) {
+        if (pins.remove()) {
             engine.close();
         }
     }
 
-    boolean isPinned() {
-        return pins.get() > 0;
+    Pins pins() {
+        return pins;
     }
 }
