@@ -1,7 +1,9 @@
 package io.stillframe.cli;
 
 import io.stillframe.archive.destination.Destinations;
+import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobCalls.RestoreCluster;
+import io.stillframe.backup.api.JobInfo;
 import io.stillframe.meta.Admin;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +42,13 @@ final class InitCommand extends ClusterAction {
     @Option(names = "--follow", description = RestoreCommand.FOLLOW_HELP)
     boolean follow;
 
+    @Option(
+            names = "--online",
+            description =
+                    "With --restore, take reads and writes within seconds, and load the keys meanwhile. Returns once"
+                            + " the cluster serves. From then on the restore cannot be cancelled.")
+    boolean online;
+
     @Mixin
     IncompleteOption incomplete;
 
@@ -48,13 +57,16 @@ final class InitCommand extends ClusterAction {
 
     @Override
     void run() throws InterruptedException {
+        if (online && follow) {
+            throw badUsage("--online does not go with --follow, since a standby serves nothing.");
+        }
         if (collection != null) {
             formAndRestore(Destinations.normalize(collection));
             return;
         }
-        if (key.isGiven() || asOf != null || clusterId != null || follow || incomplete.accepted || detach) {
+        if (key.isGiven() || asOf != null || clusterId != null || follow || online || incomplete.accepted || detach) {
             throw badUsage(
-                    "--key-file, --key-command, --as-of, --cluster, --follow, --accept-incomplete and --detach go with --restore URI.");
+                    "--key-file, --key-command, --as-of, --cluster, --follow, --online, --accept-incomplete and --detach go with --restore URI.");
         }
         Admin.Formed formed = cluster().callAnyNode(new Admin.Init(statedNodes()));
         answer(
@@ -81,6 +93,11 @@ final class InitCommand extends ClusterAction {
                 clusterId,
                 follow,
                 incomplete.accepted);
-        JobWatch.answer(this, cluster().call(restore), detach);
+        JobInfo started = cluster().call(online ? new JobCalls.RestoreOnline(restore) : restore);
+        if (online && !detach) {
+            JobWatch.answerOnceServing(this, started);
+        } else {
+            JobWatch.answer(this, started, detach);
+        }
     }
 }

@@ -48,7 +48,7 @@ final class JobText {
     }
 
     private static String kindOf(JobInfo job) {
-        return job.kind() + (job.dryRun() ? ", dry run" : "");
+        return job.kind() + (job.dryRun() ? ", dry run" : "") + (job.serving() ? ", online" : "");
     }
 
     static String table(List<JobInfo> jobs) {

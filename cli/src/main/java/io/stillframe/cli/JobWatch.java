@@ -4,9 +4,11 @@ import io.stillframe.backup.api.JobCalls.ShowJob;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.function.Predicate;
 
 /** Follows a job to its end. Jobs outlive crashes of the whole cluster, so this does too. */
 final class JobWatch {
@@ -28,16 +30,36 @@ final class JobWatch {
         requireComplete(ended);
     }
 
+    /** For an online restore. */
+    static void answerOnceServing(ClusterAction command, JobInfo started) throws InterruptedException {
+        JobInfo job = await(command.cluster(), started, command.err(), () -> {}, JobInfo::serving);
+        command.answer(
+                job,
+                () -> job.state().isFinal()
+                        ? JobText.details(job)
+                        : "The cluster takes reads and writes, as of %s. Job %d loads the rest. Follow it with: stillframe job wait %d"
+                                .formatted(Timestamps.format(job.asOf()), job.job(), job.job()));
+        if (!job.serving()) {
+            requireComplete(job);
+        }
+    }
+
     static JobInfo await(Remote cluster, JobInfo started, PrintWriter err) throws InterruptedException {
         return await(cluster, started, err, () -> {});
     }
 
     /** The chore runs after each look at a job that has not ended. */
     static JobInfo await(Remote cluster, JobInfo started, PrintWriter err, Runnable chore) throws InterruptedException {
+        return await(cluster, started, err, chore, _ -> false);
+    }
+
+    private static JobInfo await(
+            Remote cluster, JobInfo started, PrintWriter err, Runnable chore, Predicate<JobInfo> isFarEnough)
+            throws InterruptedException {
         JobInfo job = started;
         Polling polling = new Polling();
         try (ProgressBar bar = new ProgressBar(err)) {
-            while (!job.state().isFinal()) {
+            while (!job.state().isFinal() && !isFarEnough.test(job)) {
                 bar.show(job.progress(), "job " + job.job() + ", " + JobText.brief(job));
                 chore.run();
                 polling.pause();

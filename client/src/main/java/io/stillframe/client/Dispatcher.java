@@ -137,6 +137,11 @@ final class Dispatcher {
         }
     }
 
+    /** Whether unfinished operations take over half of the room that there is for them. */
+    boolean isCrowded() {
+        return 2 * budget.heldBytes() > budget.limitBytes();
+    }
+
     /** Oldest first. */
     List<Operation<?>> outstanding() {
         return List.copyOf(oldestFirst.values());

@@ -403,6 +403,10 @@ abstract class Operation<T> implements RpcConnection.Listener {
             onPausedOrClosed(failure);
             return;
         }
+        if (FailureKind.isUnloaded(failure)) {
+            onUnloaded(failure);
+            return;
+        }
         if (!unsettled && FailureKind.OUTAGE_IN_DOUBT.matches(failure)) {
             // It may last for minutes, and retries would hold up the requests that can be served.
             fail(failure.code(), failure.message());
@@ -416,6 +420,22 @@ abstract class Operation<T> implements RpcConnection.Listener {
             }
             case OVERLOADED -> onOverloaded(failure.message());
             default -> onRefused(failure);
+        }
+    }
+
+    /**
+     * Only a leaseholder says that, so its lease is not in doubt. A transaction's step must not keep its other keys waiting, and no
+     * backlog may crowd out the keys that are loaded. An attempt that was in flight at the timeout would leave the outcome unknown.
+     */
+    private void onUnloaded(Response.Failure failure) {
+        unsettled &= !FailureKind.EXPIRED_UNLOADED.matches(failure);
+        long leftNanos = startNanos + dispatcher.timeout.toNanos() - dispatcher.loop.nanoTime();
+        boolean mayWait = !dispatcher.isCrowded()
+                && leftNanos > 2 * Duration.ofMillis(PAUSE_MILLIS_MAX).toNanos();
+        if (onPause() != OnPause.FAIL && (unsettled || mayWait)) {
+            retry();
+        } else {
+            fail(ErrorCode.UNAVAILABLE, FailureKind.NOT_LOADED.failure().message());
         }
     }
 

@@ -24,6 +24,10 @@ public enum FailureKind {
             "lifetimes, deadlines and keys that may have expired are refused until the length of the cluster's outage is"
                     + " confirmed, for up to ten minutes; see `stillframe status`"),
 
+    /** An online restore has yet to load some of the keys. It speaks of this attempt alone. */
+    NOT_LOADED(ErrorCode.UNAVAILABLE, "the restore has yet to load these keys; see `stillframe status`"),
+    /** The same once the write has expired, so that no attempt of it was applied, or ever will be. */
+    EXPIRED_UNLOADED(ErrorCode.ISSUED_TOO_LONG_AGO, "the write expired before the restore had loaded its keys"),
     /** For a moment, during a switchover. It speaks of this attempt alone. */
     CLUSTER_PAUSED(ErrorCode.UNAVAILABLE, "the cluster is paused for a switchover; see `stillframe status`"),
 
@@ -51,6 +55,10 @@ public enum FailureKind {
 
     public boolean matches(@Nullable Throwable thrown) {
         return thrown instanceof StillframeException failure && isSaidBy(failure.getMessage());
+    }
+
+    public static boolean isUnloaded(Response response) {
+        return NOT_LOADED.matches(response) || EXPIRED_UNLOADED.matches(response);
     }
 
     /** Whether the whole cluster refuses clients. */

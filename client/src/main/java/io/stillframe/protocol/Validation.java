@@ -24,6 +24,8 @@ public final class Validation {
             case Request.Time time -> checkBound(time.routingKey());
             case Request.Fence fence -> checkJob(fence.job(), checkSpan(fence.span()));
             case Request.Load load -> checkJob(load.job(), checkRows(load.rows()));
+            case Request.Supply supply ->
+                checkSpan(supply.span()) + (supply.rows().isEmpty() ? 0 : checkRows(supply.rows()));
             case Request.TakeBack back -> checkJob(back.job(), checkSpan(back.span()));
             case Request.Discard discard -> checkJob(discard.job(), checkSpan(discard.span()));
             case Request.Unfence unfence -> checkJob(unfence.job(), checkSpan(unfence.span()));
@@ -85,6 +87,7 @@ public final class Validation {
             case Request.Attempt attempt ->
                 attempt.write().conditions().size() + attempt.write().steps().size();
             case Request.Load load -> load.rows().size();
+            case Request.Supply supply -> Math.max(1, supply.rows().size());
             case Request.Scan unused -> 1;
             case Request.Time unused -> 1;
             case Request.Fence unused -> 1;

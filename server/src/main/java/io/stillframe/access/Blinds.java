@@ -105,7 +105,8 @@ record Blinds(KeySet readable) {
 
     /** Only the errors that speak of the request itself keep their words. The others may speak of ranges. */
     private static String screen(ErrorCode code, String message) {
-        if (FailureKind.isPausedOrClosed(new Response.Failure(code, message))) {
+        Response failure = new Response.Failure(code, message);
+        if (FailureKind.isPausedOrClosed(failure) || FailureKind.isUnloaded(failure)) {
             return message;
         }
         return switch (code) {

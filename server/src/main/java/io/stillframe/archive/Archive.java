@@ -136,6 +136,10 @@ public final class Archive implements AutoCloseable {
         return new Follower(this, judge, files, sharedReads);
     }
 
+    public Pieces pieces() {
+        return new Pieces(judge, files, sharedReads);
+    }
+
     public States states() {
         return new States(this, judge, files);
     }

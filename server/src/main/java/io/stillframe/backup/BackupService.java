@@ -26,6 +26,7 @@ import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.repair.RepairDesk;
 import io.stillframe.backup.restore.Loader;
 import io.stillframe.backup.restore.OlderWrites;
+import io.stillframe.backup.restore.PieceLoader;
 import io.stillframe.backup.schedule.Scheduler;
 import io.stillframe.backup.switchover.SwitchoverService;
 import io.stillframe.backup.tasks.TaskHost;
@@ -115,13 +116,17 @@ public final class BackupService implements AutoCloseable {
                 environment.newRandom());
         loader = new Loader(
                 cluster,
-                ranges.parcelPost(),
+                ranges,
                 environment.newRandom(),
                 transfers,
                 sender,
                 environment.memory().budget(Share.RESTORES),
                 environment.memory().budget(Share.UNDOING),
-                governor.newFlow(Urgency.RESTORE));
+                () -> governor.newFlow(Urgency.RESTORE));
+        loader.meetDemand(new Archives(
+                new CollectionThreads(loop, () -> environment.newWorkers("piece", PieceLoader.THREADS)),
+                destinations,
+                keys));
         loader.acceptParcels(diskIsFull);
         OlderWrites.serve(cluster, transfers, sender, environment.memory().budget(Share.RESTORES));
         Batches.serve(
@@ -222,6 +227,7 @@ public final class BackupService implements AutoCloseable {
         cluster.forwardToLeader(JobCalls.CreateBackup.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.StartRestore.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.RestoreCluster.class, Role.ADMIN);
+        cluster.forwardToLeader(JobCalls.RestoreOnline.class, Role.ADMIN);
         cluster.forwardToLeader(JobCalls.StartStandby.class, Role.ADMIN);
         cluster.forwardToLeader(RejoinCalls.StartRejoin.class, Role.ADMIN);
         cluster.forwardToLeader(RejoinCalls.ShowRejoin.class, Role.ADMIN);

@@ -33,6 +33,7 @@ public enum Feature {
 
     REJOINING(Release.V0_8_0, "making a former source a standby without a copy"),
 
+    ONLINE_RESTORES(Release.V0_8_0, "serving keys while they are restored"),
     KEY_COMMANDS(Release.V0_8_0, "taking a job's key from --key-command"),
 
     SCHEDULED_COPIES(Release.V0_8_0, "keeping a second copy on a schedule"),

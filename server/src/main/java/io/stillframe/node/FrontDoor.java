@@ -177,6 +177,7 @@ final class FrontDoor implements Trace.Listener {
             case Request.Attempt attempt -> !onlyDeletes(attempt.write());
             case Request.Prepare prepare -> !onlyDeletes(prepare.part());
             case Request.Load load -> load.rows().stream().anyMatch(Version::isLive);
+            case Request.Supply supply -> !supply.rows().isEmpty();
             default -> false;
         };
     }

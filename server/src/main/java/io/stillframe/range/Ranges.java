@@ -121,6 +121,8 @@ public interface Ranges {
 
     ParcelPost parcelPost();
 
+    KeyDemand demand();
+
     Integrity integrity();
 
     RepairPort repairs();

@@ -29,7 +29,8 @@ public interface SealedData {
      * Reads one page from a snapshot that lasts only for this call, which waits for the disk. If the replica ends
      * before {@code end}, so does the page, and it resumes at the boundary. Fails with NOT_HERE unless a replica here
      * owns the cursor's key and its keys from there to {@code end} are sealed at {@code selection.to()}, and with TOOOLD if GC has passed {@code
-     * selection.from()}. It also reads behind a restore's fence.
+     * selection.from()}. It also reads behind a restore's fence. The rows of an online restore come beneath the seal, so it fails
+     * with UNAVAILABLE if it could lack some of those.
      */
     Page read(Cursor cursor, Key end, Selection selection, PageLimits limits);
 

@@ -126,7 +126,12 @@ public interface Store extends AutoCloseable {
          * Adds the rows of a parcel whose file is durable here, at a timestamp above every version in its span. The
          * file is the store's from then on. Nothing else in this batch may read or change that span.
          */
-        void ingest(Parcel parcel, long timestamp);
+        default void ingest(Parcel parcel, long timestamp) {
+            ingest(parcel, List.of(parcel.span()), timestamp);
+        }
+
+        /** The same for only these parts of its span, which are in order. There must be one. */
+        void ingest(Parcel parcel, List<Span> parts, long timestamp);
 
         /**
          * Adds a copy's file, which is durable here among the {@linkplain #parcels() parcels} under this number. Its rows

@@ -45,9 +45,11 @@ final class StoreBatch implements Store.Batch {
     }
 
     @Override
-    public void ingest(Parcel parcel, long timestamp) {
+    public void ingest(Parcel parcel, List<Span> parts, long timestamp) {
         checkOpen();
-        ingested.addAll(store.catalog().slicesOf(parcel, timestamp));
+        for (Slice slice : store.catalog().slicesOf(parcel, timestamp)) {
+            ingested.addAll(parts.equals(List.of(parcel.span())) ? List.of(slice) : slice.partsIn(parts));
+        }
         newestTimestamp = Math.max(newestTimestamp, timestamp);
     }
 

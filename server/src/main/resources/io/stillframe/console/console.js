@@ -95,7 +95,7 @@ function lastDrill({ drill }) {
 function drawBackups(backups) {
   fill("jobs", table(backups?.jobs ?? [], backups ? "No jobs yet." : ADMINS_ONLY, {
     Job: (job) => job.job,
-    Kind: (job) => (job.dry_run ? `${job.kind}, dry run` : job.kind),
+    Kind: (job) => job.kind + (job.dry_run ? ", dry run" : "") + (job.serving ? ", online" : ""),
     State: (job) => badge(job.state, job.state),
     Progress: progress,
     Done: (job) => bytes(job.done_bytes),

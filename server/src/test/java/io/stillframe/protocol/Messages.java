@@ -46,6 +46,7 @@ public final class Messages {
                 combine(KEYS, LONGS, LONGS, COUNTS).as(Request.Scan::versionsOf),
                 combine(SPANS, LONGS, COUNTS, LONGS).as(Request.Scan::undoing),
                 combine(LONGS, few(VERSIONS)).as(Request.Load::new),
+                combine(SPANS, few(VERSIONS)).as(Request.Supply::new),
                 combine(LONGS, SPANS, LONGS).as(Request.Unfence::new)));
     }
 

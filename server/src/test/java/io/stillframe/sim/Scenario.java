@@ -17,6 +17,7 @@ import io.stillframe.node.TimeScenario;
 import io.stillframe.sim.cluster.ClusterScenario;
 import io.stillframe.sim.cluster.ContinuousScenario;
 import io.stillframe.sim.cluster.Extra;
+import io.stillframe.sim.cluster.OnlineScenario;
 import io.stillframe.sim.cluster.RecoveryScenario;
 import io.stillframe.sim.cluster.RejoinScenario;
 import io.stillframe.sim.cluster.RepairScenario;
@@ -62,6 +63,8 @@ public enum Scenario {
     FREE,
     /** Whole nodes as a standby, which is promoted and then has a prefix rolled back. */
     RECOVERY,
+    /** Whole nodes that serve clients, feeds and continuous backup while they are restored from files that come and go. */
+    ONLINE,
     /** Two clusters that fail over to each other, each time beside a source that runs on. */
     REJOIN,
     /** Two clusters that switch over and back, while the command, a node or the network fails at some step. */
@@ -141,6 +144,7 @@ public enum Scenario {
             case ENDS -> new LogEndScenario(simulator).run();
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
+            case ONLINE -> new OnlineScenario(simulator).run();
             case REJOIN -> new RejoinScenario(simulator).run();
             case SWITCHOVER -> new SwitchoverScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();

@@ -42,7 +42,7 @@ public final class PieceIndex {
     }
 
     /** For one who also reads the pieces, which takes far longer, and so should hold little of the catalog. */
-    static PieceIndex blockByBlock(DataFiles files, Manifest backup, Span span) {
+    public static PieceIndex blockByBlock(DataFiles files, Manifest backup, Span span) {
         return new PieceIndex(backup, span, () -> open(files, backup, span, 0));
     }
 

@@ -132,6 +132,14 @@ public final class JobCalls {
         }
     }
 
+    /** The same, but the cluster serves while it is loaded. {@link JobInfo#serving} says from when. */
+    public record RestoreOnline(RestoreCluster restore) implements Start {
+        @Override
+        public long requestId() {
+            return restore.requestId();
+        }
+    }
+
     /** Restores the newest state, and keeps it closed and up to date with the collection until it is promoted. */
     public record StartStandby(StartRestore restore) implements Start {
         @Override

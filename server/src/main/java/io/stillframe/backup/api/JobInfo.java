@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayLackKeys whether nodes of version 0.4.0 may have exported this backup, or the full that this restore reads
  * @param changes for a replacement, what it has done so far; null if it was given up, or a node did not count
  * @param dryRun whether it only counts those
+ * @param serving whether it is an online restore whose cluster takes reads and writes
  */
 public record JobInfo(
         long job,
@@ -54,4 +55,5 @@ public record JobInfo(
         boolean needsKey,
         boolean mayLackKeys,
         @Nullable KeyChanges changes,
-        boolean dryRun) {}
+        boolean dryRun,
+        boolean serving) {}

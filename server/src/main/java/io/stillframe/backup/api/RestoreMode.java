@@ -11,7 +11,9 @@ public enum RestoreMode {
     /** Counts what {@link #REPLACE} would change. It writes nothing, and closes no key. */
     DRY_RUN,
     /** Turns all keys of a former source into its successor's, and then goes on as {@link #FOLLOW}. */
-    REJOIN;
+    REJOIN,
+    /** Opens a new cluster's keys at once, and then loads them. */
+    ONLINE;
 
     /** Whether it expects live keys, and compares them with the backup's. */
     public boolean compares() {

@@ -302,9 +302,7 @@ public final class ClusterFence {
     }
 
     private static Optional<Job> standbyIn(JobStore store) {
-        return store.unfinished().stream()
-                .filter(job -> job.order().restoresAllKeys())
-                .findFirst();
+        return store.unfinished().stream().filter(Job::closesAllKeys).findFirst();
     }
 
     private List<String> warnings(JobStore store) {

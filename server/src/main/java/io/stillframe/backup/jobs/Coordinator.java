@@ -10,6 +10,7 @@ import io.stillframe.meta.Changes;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
+import io.stillframe.runtime.Invariants;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -98,6 +99,7 @@ public final class Coordinator {
         term.leader().addWarnings(coordinator::outageWarnings);
         term.leader().addWarnings(coordinator::deadlineWarnings);
         term.leader().addWarnings(coordinator.times::warnings);
+        term.leader().addWarnings(coordinator::loadingWarnings);
         term.leader().ended().whenComplete((_, _) -> coordinator.runs.values().forEach(PhaseRun::stop));
         coordinator.store.unfinished().forEach(coordinator::begin);
         return coordinator;
@@ -159,7 +161,7 @@ public final class Coordinator {
                 throw new StillframeException(
                         ErrorCode.ERR,
                         "job " + other.id() + (other.kind() == JobKind.IMPORT ? " is importing" : " is restoring")
-                                + " some of those keys. Wait for it, or cancel it");
+                                + " some of those keys. Wait for it" + (other.isIrrevocable() ? "" : ", or cancel it"));
             }
         }
         Job job = store.newJob(order, changes);
@@ -218,6 +220,7 @@ public final class Coordinator {
     }
 
     void giveUp(Job job, JobState state, @Nullable String error) {
+        Invariants.check(!job.isIrrevocable(), "a restore is not given up once clients may write");
         Outcome outcome = new Outcome(state, term.time(), store.totals(job.id()), error, null);
         save(job.with(outcome).in(procedure(job).afterGivingUp(job.phase())));
     }
@@ -292,8 +295,7 @@ public final class Coordinator {
             return;
         }
         Trouble trouble = Trouble.of(failure);
-        if ((trouble.fatal() || isForOperatorToMend(job, run, failure))
-                && job.phase().mayFail()) {
+        if ((trouble.fatal() || isForOperatorToMend(job, run, failure)) && job.mayFail()) {
             giveUp(job, JobState.FAILED, trouble.reason());
             return;
         }
@@ -310,7 +312,7 @@ public final class Coordinator {
         LOG.error("Job {} ({}) met an internal error", job.id(), job.kind(), defect);
         String reason =
                 "an internal error, which the log of node " + term.cluster().nodeId() + " shows: " + defect;
-        if (job.phase().mayFail()) {
+        if (job.mayFail()) {
             giveUp(job, JobState.FAILED, reason);
         } else {
             run.setBack(reason);
@@ -356,6 +358,14 @@ public final class Coordinator {
     /** Its manifest may be there after all, or be on its way, so its files must stay. */
     void giveUpOnManifest(Job backup, JobState state, String reason) {
         giveUp(backup.afterSweep(), state, "its manifest could not be confirmed, and " + reason);
+    }
+
+    private List<String> loadingWarnings() {
+        JobView view = new JobView(term, store, protections);
+        return store.unfinished().stream()
+                .filter(job -> job.isServing() && job.phase() == Phase.WORKING)
+                .map(job -> OnlineProcedure.warning(view.describe(job, runs.get(job.id()))))
+                .toList();
     }
 
     private List<String> deadlineWarnings() {

@@ -52,6 +52,10 @@ final class FencedLoad {
         return new RestoreFences(term, times, job, run);
     }
 
+    RestoreRanges ranges() {
+        return ranges;
+    }
+
     int liveNodes() {
         return Math.max(
                 1, (int) term.leader().nodes().stream().filter(NodeStatus::live).count());

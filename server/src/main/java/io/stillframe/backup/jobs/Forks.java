@@ -42,7 +42,7 @@ public record Forks(Term term) {
 
     /** The other cluster whose keys the job has put in their own place, so that readers may come with that cluster's timestamps. */
     Optional<String> formerClusterOf(Job job) {
-        return Optional.ofNullable(job.succeeds() ? job.sourceCluster() : null)
+        return Optional.ofNullable(job.succeeds() || job.isIrrevocable() ? job.sourceCluster() : null)
                 .filter(source -> takesPlaceOf(source, job.order()));
     }
 

@@ -54,9 +54,18 @@ final class Inheritance {
 
     /** Takes the settings that shape the ranges, such as the replication factor, before there are any. */
     CompletableFuture<?> takeSettingsEarly(Job restore) {
+        return takeSettings(settingsOf(restore, false), false);
+    }
+
+    /** Those that an online restore has left out so far. Safe to repeat. */
+    CompletableFuture<?> takeSettingsLate(Job restore) {
+        return takeSettings(settingsOf(restore, true), true);
+    }
+
+    private Map<String, String> settingsOf(Job restore, boolean ofRestores) {
         SortedMap<String, String> settings = new TreeMap<>(expected(restore).settings());
-        settings.keySet().removeIf(name -> name.startsWith(RESTORE_SETTINGS));
-        return takeSettings(settings, false);
+        settings.keySet().removeIf(name -> name.startsWith(RESTORE_SETTINGS) != ofRestores);
+        return settings;
     }
 
     /** Safe to repeat. */
@@ -70,7 +79,7 @@ final class Inheritance {
                 .forEach(saved -> schedules.adopt(saved, restore.order().collection()));
         // A standby may follow again after the way back, and must then tell what its operator has set from what it was
         // given.
-        return takeSettings(source.settings(), !restore.order().mode().follows())
+        return takeSettings(restore.isIrrevocable() ? settingsOf(restore, false) : source.settings(), !restore.order().mode().follows())
                 .thenCompose(_ -> takeUsers(restore));
     }
 

@@ -112,6 +112,28 @@ public record Job(
         return outcome != null && outcome.state() == JobState.COMPLETE;
     }
 
+    /** Whether it is an online restore that has fixed its cluster's birth. Clients may write from then on, so nothing ends it early. */
+    boolean isIrrevocable() {
+        return order.mode() == RestoreMode.ONLINE
+                && plan instanceof RestorePlan restore
+                && restore.visibleAt().isPresent();
+    }
+
+    /** Whether it has also opened every range. */
+    boolean isServing() {
+        return isIrrevocable() && phase != Phase.FENCING;
+    }
+
+    /** Whether it is an unfinished restore that keeps clients from all keys. */
+    boolean closesAllKeys() {
+        return !hasEnded() && order.restoresAllKeys() && !isServing();
+    }
+
+    /** Whether a lasting error ends it. */
+    boolean mayFail() {
+        return phase.mayFail() && !isIrrevocable();
+    }
+
     boolean isOutcomeUnknown() {
         return outcome != null && outcome.state() == JobState.UNKNOWN;
     }

@@ -60,7 +60,10 @@ final class JobDesk {
         leader.handle(JobCalls.RestoreInto.class, call -> start(orderFor(call)));
         leader.handle(ImportCalls.StartImport.class, call -> start(ImportProcedure.orderFor(call, term, store)));
         leader.handle(JobCalls.PromoteJob.class, call -> promote(store.require(call.job()), call.atOnce()));
-        leader.handle(JobCalls.RestoreCluster.class, this::restoreCluster);
+        leader.handle(
+                JobCalls.RestoreCluster.class,
+                call -> restoreCluster(call, call.follow() ? RestoreMode.FOLLOW : RestoreMode.FILL));
+        leader.handle(JobCalls.RestoreOnline.class, call -> restoreOnline(call.restore()));
         leader.handle(
                 JobCalls.StartFingerprint.class,
                 call -> start(Order.fingerprinting(call.requestId(), call.asOf(), Span.ALL)));
@@ -159,7 +162,18 @@ final class JobDesk {
         return span;
     }
 
-    private CompletableFuture<JobInfo> restoreCluster(JobCalls.RestoreCluster call) {
+    private CompletableFuture<JobInfo> restoreOnline(JobCalls.RestoreCluster call) {
+        if (!term.cluster().has(Feature.ONLINE_RESTORES)) {
+            throw Feature.ONLINE_RESTORES.refusal();
+        }
+        if (call.follow()) {
+            throw new StillframeException(
+                    ErrorCode.ERR, "a standby serves nothing, so --online does not go with --follow");
+        }
+        return restoreCluster(call, RestoreMode.ONLINE);
+    }
+
+    private CompletableFuture<JobInfo> restoreCluster(JobCalls.RestoreCluster call, RestoreMode mode) {
         Order order = orderFor(
                 new JobCalls.StartRestore(
                         call.requestId(),
@@ -169,7 +183,7 @@ final class JobDesk {
                         Key.EMPTY,
                         call.cluster(),
                         call.acceptIncomplete()),
-                call.follow() ? RestoreMode.FOLLOW : RestoreMode.FILL);
+                mode);
         return start(gate.earlierRestore(order).map(Job::order).orElse(order));
     }
 
@@ -237,6 +251,13 @@ final class JobDesk {
     }
 
     private CompletableFuture<JobInfo> cancel(Job job) {
+        if (job.isIrrevocable() && !job.hasEnded()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "job " + job.id()
+                            + " cannot be cancelled, since its cluster takes writes. To start again, stop the nodes and"
+                            + " give them empty directories");
+        }
         if (job.isStuckAtManifest(term.time())) {
             coordinator.giveUpOnManifest(job, JobState.CANCELLED, "may yet appear. `backup list` shows whether it has");
         } else if (job.outcome() == null || job.outcome().state() != JobState.CANCELLED) {

@@ -54,8 +54,9 @@ final class JobStore {
         return all().stream().filter(job -> !job.hasEnded()).toList();
     }
 
+    /** Without serving them meanwhile. */
     boolean isRestoringAllKeys() {
-        return unfinished().stream().anyMatch(job -> job.order().restoresAllKeys());
+        return all().stream().anyMatch(Job::closesAllKeys);
     }
 
     /** For an id that an operator gave. */

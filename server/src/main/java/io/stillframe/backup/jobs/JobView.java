@@ -59,7 +59,8 @@ final class JobView {
                 job.phase() == Phase.FOLLOWING && job.following().needsKey(),
                 mayLackKeys(job.plan()),
                 job.order().mode().compares() && (outcome == null || job.succeeds()) ? totals.changes() : null,
-                job.order().mode() == RestoreMode.DRY_RUN);
+                job.order().mode() == RestoreMode.DRY_RUN,
+                job.isServing());
     }
 
     private static @Nullable Long keysToImport(Job job) {

@@ -72,14 +72,17 @@ public record JobsInRepair(Coordinator coordinator) {
                 .toList();
     }
 
-    /** A restore's checkpoints may count on rows that are lost. */
+    /** A restore's checkpoints may count on rows that are lost. Beside an online one, a new range gets all its rows from backups. */
     public void requireNoRestoreOf(List<Span> lost) {
-        restoresOf(lost).filter(job -> job.phase().isSteerable()).findFirst().ifPresent(job -> {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "job %d is restoring some of the lost keys. Run `stillframe job cancel %d` first, and restore again after the repair"
-                            .formatted(job.id(), job.id()));
-        });
+        restoresOf(lost)
+                .filter(job -> job.phase().isSteerable() && !job.isIrrevocable())
+                .findFirst()
+                .ifPresent(job -> {
+                    throw new StillframeException(
+                            ErrorCode.ERR,
+                            "job %d is restoring some of the lost keys. Run `stillframe job cancel %d` first, and restore again after the repair"
+                                    .formatted(job.id(), job.id()));
+                });
     }
 
     /** The restores in the spans that write no more rows. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cluster that {@code init --restore} forms is born behind a gate, a fence in its first range's first state. So
  * there is no moment at which it serves, however the command, the nodes or the restore fare. The gate belongs to no
- * job: a restore that fails or is cancelled leaves it shut, and only a complete restore of all keys lifts it. See
+ * job: a restore that fails or is cancelled leaves it shut, and only a complete restore of all keys, or an online one, lifts it. See
  * journal/disaster-recovery.md.
  */
 public final class Ledger {
@@ -254,12 +254,19 @@ public final class Ledger {
         if (restore.order().hasRejoined() && !restore.succeeds()) {
             clusterFence().noteErased(changes);
         }
+        if (restore.succeeds() && !restore.isIrrevocable()) {
+            noteSource(restore, changes);
+        }
+    }
+
+    /** For a restore whose keys are open. */
+    void noteSource(Job restore, Changes changes) {
         if (forks.formerClusterOf(restore)
                 .filter(id -> !forks.parents().contains(id))
                 .isPresent()) {
             changes.put(former, KEY, new Former(List.copyOf(formerClusters())));
         }
-        String cluster = restore.succeeds() && restore.order().restoresAllKeys() ? restore.sourceCluster() : null;
+        String cluster = restore.order().restoresAllKeys() ? restore.sourceCluster() : null;
         if (cluster != null) {
             changes.put(
                     source,

@@ -5,6 +5,7 @@ import io.stillframe.archive.format.RestoreNote;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobKind;
 import io.stillframe.history.Break;
 import io.stillframe.history.Breaks;
 import io.stillframe.mvcc.Selection;
@@ -36,6 +37,7 @@ public final class ReadTimes {
 
     /** The order's timestamp. A passing failure means that it should be asked for again later. */
     long choose(Order order, long now) {
+        requireLoadedFor(order);
         Breaks breaks = ledger.breaks();
         if (order.asOf() == JobCalls.NEWEST) {
             requireWholeSoon(now, breaks);
@@ -57,6 +59,7 @@ public final class ReadTimes {
 
     /** Fails for now if the order is for the newest state, and a restore that holds up backups is under way. */
     void requireNoRestoreAhead(Order order) {
+        requireLoadedFor(order);
         if (order.asOf() == JobCalls.NEWEST) {
             requireNoRestoreInTheWay();
         }
@@ -153,6 +156,16 @@ public final class ReadTimes {
         }
     }
 
+    /** Beside an online restore only changes can be read, since its rows are no change. */
+    private void requireLoadedFor(Order order) {
+        for (Job job : store.unfinished()) {
+            if (order.kind() != JobKind.INCREMENTAL && job.isIrrevocable() && job.phase() != Phase.FINISHING) {
+                throw new StillframeException(
+                        ErrorCode.UNAVAILABLE, "job " + job.id() + " to load the rest of the keys");
+            }
+        }
+    }
+
     private void requireNoRestoreInTheWay() {
         restoresInTheWay().stream().findFirst().ifPresent(restore -> {
             throw waitFor(restore.id());
@@ -161,7 +174,9 @@ public final class ReadTimes {
 
     private List<Job> restoresInTheWay() {
         Set<Long> ids = ledger.breaks().loadsInTheWay().map(Break::job).collect(Collectors.toSet());
-        return store.unfinished().stream().filter(job -> ids.contains(job.id())).toList();
+        return store.unfinished().stream()
+                .filter(job -> ids.contains(job.id()) && !job.isServing())
+                .toList();
     }
 
     private static StillframeException beforeFounding(long asOf) {

@@ -84,7 +84,7 @@ public final class RefoundedJobs {
 
     /** A cancel or a pause may have been acknowledged, and have reached no range. */
     private void stop(Job job) {
-        if (job.phase() == Phase.PREPARING || job.phase() == Phase.FENCING) {
+        if (job.phase() == Phase.PREPARING || (job.phase() == Phase.FENCING && !job.isIrrevocable())) {
             withdraw(job);
         } else {
             put(rowOf(job.id()), job.withPaused(true));

@@ -36,6 +36,10 @@ record RestoreFences(Term term, ReadTimes times, Job job, PhaseRun run) {
         return withToken(FenceToken.GATE);
     }
 
+    Fence unloaded() {
+        return withToken(FenceToken.UNLOADED);
+    }
+
     Fence succession() {
         return withToken(FenceToken.SUCCESSION);
     }

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.format.Holds;
+import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Leaves a hold in the collection of each restore, so that its owner, which may be another cluster, prunes nothing that
  * the restore has yet to read. A restore goes on without one: in a disaster the collection may well be read-only.
+ * Only an online one needs it, since that cannot start again.
  */
 final class RestoreHolds {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreHolds.class);
@@ -31,6 +35,7 @@ final class RestoreHolds {
     private static final Duration FIRST_LIFETIME = Duration.ofMinutes(10);
 
     private static final Duration FIRST_WAIT = Duration.ofSeconds(2);
+    private static final Duration NEEDED_WAIT = Duration.ofSeconds(20);
 
     private record Choice(Job job, String source, long from) {}
 
@@ -61,6 +66,15 @@ final class RestoreHolds {
         choices.put(job.id(), choice);
         Attempt last = attempts.get(job.id());
         CompletableFuture<Void> written = last == null || last.done().isDone() ? holdBriefly(choice) : last.done();
+        if (job.order().mode() == RestoreMode.ONLINE) {
+            return Futures.withTimeout(term.cluster().loop(), written.copy(), NEEDED_WAIT, "a hold")
+                    .exceptionally(failure -> {
+                        throw new StillframeException(
+                                ErrorCode.ERR,
+                                "--online needs a hold in the collection, so that nothing is pruned before it has been loaded, and none could be written: "
+                                        + Trouble.of(failure).reason() + ". Mend that, or restore without --online");
+                    });
+        }
         return Futures.withTimeout(term.cluster().loop(), written.copy(), FIRST_WAIT, "a hold")
                 .exceptionally(_ -> null);
     }

@@ -54,6 +54,10 @@ record RestorePlan(
         return new RestorePlan(source, asOf, closure.fenced(start.at()), bytes, start, visibleAt, following, rejoin);
     }
 
+    RestorePlan expecting(long bytes) {
+        return new RestorePlan(source, asOf, closure, bytes, baseline, visibleAt, following, rejoin);
+    }
+
     /** For a dry run, which closes nothing. */
     RestorePlan comparingWith(long timestamp, long bytes) {
         return new RestorePlan(

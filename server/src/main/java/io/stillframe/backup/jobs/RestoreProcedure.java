@@ -13,6 +13,7 @@ final class RestoreProcedure implements Procedure {
     private final RollbackProcedure rollbacks;
     private final DryRunProcedure dryRuns;
     private final RejoinProcedure rejoins;
+    private final OnlineProcedure online;
 
     RestoreProcedure(
             Term term,
@@ -29,6 +30,8 @@ final class RestoreProcedure implements Procedure {
         rollbacks = new RollbackProcedure(planner, load);
         dryRuns = new DryRunProcedure(term, planner, load);
         rejoins = new RejoinProcedure(new RejoinPlanner(term, ledger, inheritance), load, rollbacks, ledger, schedules);
+        online = new OnlineProcedure(term, store, planner, load, ledger, inheritance);
+        online.answerNodes();
     }
 
     FencedLoad load() {
@@ -61,6 +64,7 @@ final class RestoreProcedure implements Procedure {
             case REPLACE -> rollbacks;
             case DRY_RUN -> dryRuns;
             case REJOIN -> rejoins;
+            case ONLINE -> online;
         };
     }
 }

@@ -75,7 +75,7 @@ final class Builder {
 
     private static StillframeException spentSurvivor(List<Span> spans) {
         return refusal("the surviving replica of the keys " + named(spans)
-                + " cannot be used without a backup. It is damaged, or has rows of an interrupted repair or a cancelled restore"
+                + " cannot be used without a backup. It is damaged, lacks keys of an online restore, or has rows of an interrupted repair or a cancelled restore"
                 + " over values that are no longer retained");
     }
 

@@ -89,6 +89,14 @@ public record Fence(Function<Request, CompletableFuture<Response>> sender, long 
                 .thenCompose(done -> load(rows.subList(countIn(done.range(), rows), rows.size())));
     }
 
+    /** Gives all of an online restore's rows in the span, range by range. */
+    CompletableFuture<Void> supply(Span span, List<Version> rows) {
+        return send(new Request.Supply(span, rows), Response.Done.class)
+                .thenCompose(done -> rest(span, done)
+                        .map(key -> supply(span.withStart(key), rows.subList(countIn(done.range(), rows), rows.size())))
+                        .orElseGet(CompletableFuture::allOf));
+    }
+
     /** A read seals its range. The range that a later request finds at that key is sealed too, after any split or merge. */
     private CompletableFuture<Response.Rows> readFirstKey(Span span, long asOf) {
         return scan(span.withEnd(span.start().next()), asOf, 1);

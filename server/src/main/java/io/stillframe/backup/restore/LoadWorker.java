@@ -9,6 +9,7 @@ import io.stillframe.backup.work.Totals;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Worker;
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One restore's writes on one node. Each lane waits for the rate, and then moves a little more of its extent. */
@@ -30,6 +32,9 @@ final class LoadWorker implements Worker {
     /** So that a change of the rate soon reaches a lane that is waiting. */
     private static final Duration RATE_WAIT_MAX = Duration.ofMillis(100);
 
+    /** A lane gives way to an extent that this many times more requests want. */
+    private static final int FAR_MORE_WANTED = 8;
+
     /** A lane holds {@code bytes} of memory, and more while a row is larger than a step. */
     record LaneSize(long bytes, int stepBytes, long readAheadBytes) {}
 
@@ -37,7 +42,16 @@ final class LoadWorker implements Worker {
         Feed of(Span extent, long readAheadBytes);
     }
 
-    record Plan(int lanes, LaneMemory memory, LaneSize usual, LaneSize least, CompletableFuture<Feeds> feeds) {}
+    /** What an online restore adds: wanted extents go first, and a damaged file stops only its own keys. */
+    record Online(Wants wants, DamagedSpans damaged, Function<Span, CompletableFuture<List<Span>>> sections) {}
+
+    record Plan(
+            int lanes,
+            LaneMemory memory,
+            LaneSize usual,
+            LaneSize least,
+            CompletableFuture<Feeds> feeds,
+            @Nullable Online online) {}
 
     private final Loop loop;
     private final Stalls stalls;
@@ -73,7 +87,8 @@ final class LoadWorker implements Worker {
 
     private void startLane(LaneMemory.Room room) {
         awaitedRoom = null;
-        Extent extent = assignment.take();
+        Extent wanted = mostWanted();
+        Extent extent = wanted == null ? assignment.take() : assignment.take(wanted);
         if (extent == null) {
             room.close();
             return;
@@ -83,6 +98,18 @@ final class LoadWorker implements Worker {
         lanes.add(lane);
         lane.step();
         advance();
+    }
+
+    private @Nullable Extent mostWanted() {
+        return plan.online() == null ? null : plan.online().wants().mostWanted(assignment);
+    }
+
+    private boolean isFarMoreWanted(@Nullable Extent extent, Extent other) {
+        Online online = plan.online();
+        return online != null
+                && extent != null
+                && online.wants().in(extent.span())
+                        > FAR_MORE_WANTED * (1 + online.wants().in(other.span()));
     }
 
     @Override
@@ -98,7 +125,10 @@ final class LoadWorker implements Worker {
         if (lanes.isEmpty() && awaitedRoom != null) {
             return "memory that other restores hold";
         }
-        return lanes.stream().anyMatch(lane -> lane.throttled) ? throttle.describe() : null;
+        if (lanes.stream().anyMatch(lane -> lane.throttled)) {
+            return throttle.describe();
+        }
+        return plan.online() == null ? null : plan.online().damaged().waitingFor();
     }
 
     @Override
@@ -111,11 +141,15 @@ final class LoadWorker implements Worker {
     }
 
     private <T> void then(CompletableFuture<T> step, String what, Consumer<T> next) {
+        then(step, what, next, failure -> assignment.fail(Trouble.of(failure)));
+    }
+
+    private <T> void then(CompletableFuture<T> step, String what, Consumer<T> next, Consumer<Throwable> onFailure) {
         stalls.watch(step, "the wait for " + what)
                 .whenCompleteAsync(
                         (value, failure) -> {
                             if (failure != null) {
-                                assignment.fail(Trouble.of(failure));
+                                onFailure.accept(failure);
                             } else if (!assignment.isStopped()) {
                                 next.accept(value);
                             }
@@ -131,6 +165,9 @@ final class LoadWorker implements Worker {
         /** The part of the extent that has not been reported. */
         private Extent unreported;
 
+        /** Every row before this key has been committed. */
+        private Key reached;
+
         private Totals totals = Totals.NONE;
         private long reportedAtNanos = loop.nanoTime();
         private boolean throttled;
@@ -138,11 +175,15 @@ final class LoadWorker implements Worker {
         Lane(Extent extent, Feed feed, LaneMemory.Room room) {
             this.room = room;
             this.unreported = extent;
+            this.reached = extent.start().key();
             this.feed = feed;
         }
 
         void step() {
-            Duration delay = throttle.delay();
+            // What the rate allows goes to the keys that are wanted.
+            boolean givesWay =
+                    lanes.stream().anyMatch(other -> other.throttled && isFarMoreWanted(other.unreported, unreported));
+            Duration delay = givesWay ? RATE_WAIT_MAX : throttle.delay();
             throttled = !delay.isZero();
             if (throttled) {
                 Duration wait = delay.compareTo(RATE_WAIT_MAX) < 0 ? delay : RATE_WAIT_MAX;
@@ -152,16 +193,21 @@ final class LoadWorker implements Worker {
             int bytes = throttle.beginStep(room.size().stepBytes());
             CompletableFuture<Feed.Step> moved = Futures.attempt(() -> feed.next(bytes));
             lastStep = moved;
-            then(moved, "the collection or a range", step -> {
-                room.bytes()
-                        .resize(room.size().bytes()
-                                + COPIES_OF_A_ROW
-                                        * Math.max(
-                                                0,
-                                                step.movedBytes() - room.size().stepBytes()));
-                throttle.endStep(bytes, step.movedBytes());
-                onStep(step);
-            });
+            then(
+                    moved,
+                    "the collection or a range",
+                    step -> {
+                        room.bytes()
+                                .resize(room.size().bytes()
+                                        + COPIES_OF_A_ROW
+                                                * Math.max(
+                                                        0,
+                                                        step.movedBytes()
+                                                                - room.size().stepBytes()));
+                        throttle.endStep(bytes, step.movedBytes());
+                        onStep(step);
+                    },
+                    this::onFailure);
         }
 
         /** A step that hangs still holds its buffers. */
@@ -173,9 +219,14 @@ final class LoadWorker implements Worker {
             totals = totals.plus(step.committed());
             if (step.resume() == null) {
                 assignment.finish(Output.of(List.of(unreported), totals, null));
-                lanes.remove(this);
-                release();
-                advance();
+                end();
+                return;
+            }
+            reached = step.resume();
+            if (step.committed().versions() > 0 && isFarMoreWanted(mostWanted(), unreported)) {
+                checkpoint(Cursor.at(reached));
+                assignment.share(unreported);
+                end();
                 return;
             }
             if (totals.versions() > 0 && loop.nanoTime() - reportedAtNanos >= CHECKPOINT_PERIOD.toNanos()) {
@@ -184,9 +235,29 @@ final class LoadWorker implements Worker {
             step();
         }
 
-        private void checkpoint(Cursor reached) {
-            assignment.finish(Output.of(List.of(unreported.withEnd(reached)), totals, null));
-            unreported = unreported.withStart(reached);
+        private void onFailure(Throwable failure) {
+            Online online = plan.online();
+            Trouble trouble = Trouble.of(failure);
+            if (online == null || !trouble.fatal() || assignment.isStopped()) {
+                assignment.fail(trouble);
+                return;
+            }
+            if (unreported.start().key().isBefore(reached)) {
+                checkpoint(Cursor.at(reached));
+            }
+            online.damaged().add(assignment, unreported, trouble.reason(), online.sections());
+            end();
+        }
+
+        private void end() {
+            lanes.remove(this);
+            release();
+            advance();
+        }
+
+        private void checkpoint(Cursor position) {
+            assignment.finish(Output.of(List.of(unreported.withEnd(position)), totals, null));
+            unreported = unreported.withStart(position);
             totals = Totals.NONE;
             reportedAtNanos = loop.nanoTime();
         }

@@ -23,7 +23,10 @@ import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
+import io.stillframe.range.KeyDemand;
 import io.stillframe.range.ParcelPost;
+import io.stillframe.range.Ranges;
+import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +34,13 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The restores on one node. They share one byte rate, and never wait in the export queue. */
 public final class Loader {
     public static final List<Class<?>> CALL_TYPES =
-            List.of(ParcelCalls.StoreParcel.class, ParcelCalls.IngestParcel.class);
+            List.of(ParcelCalls.StoreParcel.class, ParcelCalls.IngestParcel.class, PieceLoader.OpenBackups.class);
 
     /** A lane mostly waits for its replicas' disks, so it takes this many to keep a few cores busy. */
     private static final int LANES_MAX = 12;
@@ -84,25 +88,41 @@ public final class Loader {
 
     private final Throttle throttle;
 
+    /** Of an online restore. Requests wait for its rows, so it does not give way to them. */
+    private final Throttle onlineThrottle;
+
+    private final Wants wants;
+    private final DamagedSpans damaged;
+    private final KeyDemand demand;
+
     public Loader(
             Cluster cluster,
-            ParcelPost post,
+            Ranges ranges,
             RandomGenerator random,
             Archives archives,
             Function<Request, CompletableFuture<Response>> sender,
             MemoryBudget memory,
             MemoryBudget forUndoing,
-            Flow flow) {
+            Supplier<Flow> flows) {
         this.memory = memory;
         this.shared = memory.branch("lanes of the usual size", (long) (memory.limitBytes() * SHARE_OF_MEMORY));
         this.forUndoing = new LaneMemory(forUndoing, forUndoing);
         this.cluster = cluster;
-        this.post = post;
+        this.post = ranges.parcelPost();
         this.random = random;
         this.loop = archives.loop();
         this.archives = archives;
         this.sender = sender;
-        this.throttle = new Throttle(flow);
+        this.throttle = new Throttle(flows.get());
+        this.onlineThrottle = new Throttle(flows.get());
+        this.wants = new Wants(cluster, ranges);
+        this.damaged = new DamagedSpans(cluster);
+        this.demand = ranges.demand();
+    }
+
+    /** Loads the keys that requests wait for during an online restore, from now on. */
+    public void meetDemand(Archives urgent) {
+        new PieceLoader(cluster, demand, wants, urgent, new Fence(sender, FenceToken.UNLOADED), memory).start();
     }
 
     /** Takes other nodes' parcels, and this one's, from now on. */
@@ -112,6 +132,7 @@ public final class Loader {
 
     public void configure(long bytesPerSecondMax, boolean adaptive) {
         throttle.configure(bytesPerSecondMax, adaptive);
+        onlineThrottle.configure(bytesPerSecondMax, false);
     }
 
     public Worker start(Work.Load load, Assignment assignment) {
@@ -120,6 +141,15 @@ public final class Loader {
                 load,
                 archive -> archive.chain(load.chain(), load.asOf()),
                 (blocking, archive, chain, extent, ahead) -> {
+                    if (load.isOnline()) {
+                        return new SoundFeed(
+                                blocking,
+                                archive,
+                                chain,
+                                extent,
+                                (sound, rest) -> onlineFeedOf(
+                                        blocking, span -> archive.liveKeysBesideOthers(sound, span, ahead), rest));
+                    }
                     Function<Span, VersionSource> rows = span -> Renaming.orNone(load.renaming())
                             .read(span, saved -> archive.liveKeysBesideOthers(chain, saved, ahead));
                     return feedOf(load.fence(), blocking, rows, extent);
@@ -135,6 +165,17 @@ public final class Loader {
                 extent,
                 span -> new ParcelFeed(courier, blocking, throttle, rows, span),
                 span -> new LogFeed(fence, new BackupRows(blocking, () -> rows.apply(span))));
+    }
+
+    private Feed onlineFeedOf(Blocking blocking, Function<Span, VersionSource> rows, Span extent) {
+        Fence fence = new Fence(sender, FenceToken.UNLOADED);
+        Courier courier = new Courier(cluster, post, random, fence.token());
+        return new BackupFeed(
+                loop,
+                extent,
+                span -> SupplyFeed.openingGaps(
+                        fence, new ParcelFeed(courier, blocking, onlineThrottle, rows, span), span),
+                span -> new SupplyFeed(fence, new BackupRows(blocking, () -> rows.apply(span)), span));
     }
 
     /** Imports share it. */
@@ -240,17 +281,25 @@ public final class Loader {
             Assignment assignment, Work.FromCollection work, Function<Archive, Chain> openChain, ChainFeeds feeds) {
         Blocking blocking = archives.blocking(work.location());
         CompletableFuture<Archive> opened = archives.open(work.location());
-        CompletableFuture<LoadWorker.Feeds> ready = opened.thenCompose(archive -> blocking.call(
-                        () -> Strays.readUnlessStray(archive, work.location(), () -> openChain.apply(archive)))
-                .thenApply(chain -> (span, ahead) ->
-                        waitingOutStrays(feeds.of(blocking, archive, chain, span, ahead), archive, work.location())));
+        CompletableFuture<Chain> chain = opened.thenCompose(archive ->
+                blocking.call(() -> Strays.readUnlessStray(archive, work.location(), () -> openChain.apply(archive))));
+        CompletableFuture<LoadWorker.Feeds> ready = opened.thenCombine(
+                chain,
+                (archive, backups) -> (span, ahead) ->
+                        waitingOutStrays(feeds.of(blocking, archive, backups, span, ahead), archive, work.location()));
+        LoadWorker.Online online = work instanceof Work.Load load && load.isOnline()
+                ? new LoadWorker.Online(
+                        wants,
+                        damaged,
+                        span -> blocking.call(() -> opened.resultNow().pieces().bySections(chain.resultNow(), span)))
+                : null;
         return new LoadWorker(
                 new Stalls(
                         loop,
                         () -> opened.state() == Future.State.SUCCESS
                                 ? opened.resultNow().bytesRead()
                                 : 0),
-                throttle,
+                online == null ? throttle : onlineThrottle,
                 assignment,
                 new LoadWorker.Plan(
                         lanes(work),
@@ -260,7 +309,8 @@ public final class Loader {
                                 work,
                                 STEP_BYTES_MIN,
                                 ReadAheadShares.bytesLeast(work.chain().size())),
-                        ready),
+                        ready,
+                        online),
                 () -> archives.close(work.location(), opened));
     }
 
@@ -284,7 +334,8 @@ public final class Loader {
                         forUndoing,
                         UNDOING_LANE,
                         UNDOING_LANE,
-                        completedFuture((span, _) -> feeds.apply(span))),
+                        completedFuture((span, _) -> feeds.apply(span)),
+                        null),
                 () -> {});
     }
 }

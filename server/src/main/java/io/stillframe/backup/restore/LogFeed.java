@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 /** Sends rows through their range's log. That is slow, but needs only a majority of its members. */
 record LogFeed(Fence fence, RestoreRows source) implements Feed {
     /** One log entry. Larger ones would hold up other ranges' writes on the same nodes. */
-    private static final int CHUNK_BYTES_MAX = 512 << 10;
+    static final int CHUNK_BYTES_MAX = 512 << 10;
 
     @Override
     public CompletableFuture<Step> next(int bytes) {

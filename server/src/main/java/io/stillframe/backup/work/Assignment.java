@@ -4,6 +4,7 @@ import io.stillframe.backup.work.WorkCalls.AssignmentId;
 import io.stillframe.backup.work.WorkCalls.Report;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayList;
@@ -51,6 +52,18 @@ public final class Assignment {
     public @Nullable Extent take() {
         var first = queue.pollFirstEntry();
         return first == null ? null : first.getValue();
+    }
+
+    /** The same for one that {@link #queuedAt} has just given. */
+    public Extent take(Extent queued) {
+        queue.remove(queued.start());
+        return queued;
+    }
+
+    /** The extent with this key, if it waits here. */
+    public @Nullable Extent queuedAt(Key key) {
+        var before = queue.floorEntry(Cursor.at(key));
+        return before != null && before.getValue().span().contains(key) ? before.getValue() : null;
     }
 
     /** The extents that {@link #take()} will give next. */

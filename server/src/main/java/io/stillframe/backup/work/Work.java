@@ -1,6 +1,8 @@
 package io.stillframe.backup.work;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.stillframe.mvcc.Selection;
+import io.stillframe.range.state.FenceToken;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,13 @@ public sealed interface Work {
             Location location,
             List<String> chain,
             long asOf,
-            @Nullable Renaming renaming) implements Work, FromCollection {}
+            @Nullable Renaming renaming) implements Work, FromCollection {
+        /** Whether it opens each part of the keys as it loads it. */
+        @JsonIgnore
+        public boolean isOnline() {
+            return fence == FenceToken.UNLOADED;
+        }
+    }
 
     /** Writes the newest version of each key that some incrementals have changed after a time, deletes included. */
     record Update(long fence, Location location, List<String> chain, long after) implements Work, FromCollection {}

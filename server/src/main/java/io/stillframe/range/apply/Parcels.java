@@ -23,7 +23,9 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
+import io.stillframe.range.state.FenceToken;
 import io.stillframe.range.state.LogCommand;
+import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Store;
@@ -89,6 +91,10 @@ public final class Parcels implements ParcelPost {
             this.key = key;
             this.stage = stage;
             this.bytes = bytes;
+        }
+
+        boolean isOnline() {
+            return job == FenceToken.UNLOADED;
         }
     }
 
@@ -182,8 +188,9 @@ public final class Parcels implements ParcelPost {
     /** Deletes the files that no entry can ask for, once the reason for that would survive a crash. */
     public void tick() {
         noteAbsences();
+        boolean awaitsRows = held.values().stream().anyMatch(Held::isOnline) && mayAwaitRows();
         List<Long> useless = held.keySet().stream()
-                .filter(id -> isUseless(requireNonNull(held.get(id))))
+                .filter(id -> isUseless(requireNonNull(held.get(id)), awaitsRows))
                 .toList();
         if (!useless.isEmpty()) {
             useless.forEach(held::remove);
@@ -201,9 +208,17 @@ public final class Parcels implements ParcelPost {
                 .toList();
     }
 
-    private boolean isUseless(Held parcel) {
+    /** An online restore's parcel is of use while any of its keys is unloaded, and before a merge those may be another replica's. */
+    private boolean mayAwaitRows() {
+        return replicas.inKeyOrder().stream()
+                .anyMatch(replica ->
+                        !replica.hasData() || replica.shape().fences().mayAwaitRows());
+    }
+
+    private boolean isUseless(Held parcel, boolean awaitsRows) {
         Replica replica = replicaAt(parcel.key);
-        boolean ended = replica == null || replica.shape().fences().haveEnded(parcel.job, parcel.key);
+        boolean ended = replica == null
+                || (parcel.isOnline() ? !awaitsRows : replica.shape().fences().haveEnded(parcel.job, parcel.key));
         return switch (parcel.stage) {
             case WRITING -> false;
             case OPEN -> ended || node.loop().nanoTime() - parcel.writtenNanos > node.valueOf(SILENCE);
@@ -302,11 +317,13 @@ public final class Parcels implements ParcelPost {
                 return follows;
             }
             Held parcel = held.get(command.parcel().id());
-            if (parcel == null || parcel.stage != Stage.READY || !command.fits(replica.shape())) {
+            if (isOvertaken(replica.shape())) {
+                applied.complete(null);
+            } else if (parcel == null || parcel.stage != Stage.READY || !command.fits(replica.shape())) {
                 applied.completeExceptionally(refusal("cannot use the parcel"));
-            } else if (checkedUnder == null) {
+            } else if (checkedUnder == null && !command.isOnline()) {
                 check(replica, leadership);
-            } else if (checkedUnder != leadership) {
+            } else if (checkedUnder != null && checkedUnder != leadership) {
                 abandon();
             } else if (!absent.isEmpty() && !maySpareAbsent(replica, leadership)) {
                 return false;
@@ -315,6 +332,14 @@ public final class Parcels implements ParcelPost {
                 replica.propose(command.encode(), this::onOutcome);
             }
             return true;
+        }
+
+        /** Whether all its keys have been loaded on demand meanwhile. */
+        private boolean isOvertaken(RangeShape shape) {
+            Span span = command.parcel().span();
+            return command.isOnline()
+                    && shape.span().contains(span)
+                    && !shape.fences().unloaded().overlaps(span);
         }
 
         /** A parcel is taken whole. If it may repeat a row, its sender goes through the log, which leaves such rows out. */

@@ -16,6 +16,7 @@ import io.stillframe.range.Activity;
 import io.stillframe.range.ApplyDelays;
 import io.stillframe.range.ExportTrail;
 import io.stillframe.range.Integrity;
+import io.stillframe.range.KeyDemand;
 import io.stillframe.range.ParcelPost;
 import io.stillframe.range.RangeChange;
 import io.stillframe.range.Ranges;
@@ -457,6 +458,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
     @Override
     public ParcelPost parcelPost() {
         return parts.parcels;
+    }
+
+    @Override
+    public KeyDemand demand() {
+        return parts.ofOneRange.unloaded;
     }
 
     /** Stops all replicas, on the loop. Tasks already given to the writer and other workers still run. */

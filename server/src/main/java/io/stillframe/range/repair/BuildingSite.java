@@ -120,10 +120,24 @@ final class BuildingSite implements RepairPort.Site {
 
     @Override
     public boolean mayBeUsed(List<Restore> restores, long through) {
+        if (lacksRows(false) || lacksRows(true)) {
+            return false;
+        }
         return through > sealedAt()
                 ? undone(restores, false).isEmpty()
                         && unsettled(restores, false).isEmpty()
                 : canTakeBack(undone(restores, false)) && canTakeBack(undone(restores, true));
+    }
+
+    /** The rows that an online restore had yet to load are older than the survivor's seal, so no later backup has them. */
+    private boolean lacksRows(boolean withTail) {
+        return survivor != null
+                && !survivor.remains()
+                        .state(withTail)
+                        .shape()
+                        .fences()
+                        .unloaded()
+                        .isEmpty();
     }
 
     /**

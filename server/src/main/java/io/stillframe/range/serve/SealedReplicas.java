@@ -19,8 +19,10 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
+import io.stillframe.range.state.Fences;
 import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.Trust;
+import io.stillframe.range.state.Unloaded;
 import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +83,10 @@ public final class SealedReplicas implements SealedData {
             throw notHere(cursor.key());
         }
         Span part = wanted.intersect(view.shape().span());
+        Unloaded unloaded = view.shape().fences().unloaded();
+        if (unloaded.overlaps(part) && selection.mayUse(unloaded.birth(), unloaded.birth())) {
+            throw new StillframeException(ErrorCode.UNAVAILABLE, Fences.NOT_LOADED.message());
+        }
         try (Store.Snapshot snapshot = store.snapshot()) {
             // Only now, with the snapshot pinned, does ownership prove that the snapshot has the keys.
             if (replica.view().shape() != view.shape()) {

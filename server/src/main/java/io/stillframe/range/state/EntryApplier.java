@@ -18,6 +18,7 @@ import io.stillframe.raft.Membership;
 import io.stillframe.range.hold.Holds;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.row.Clearing;
+import io.stillframe.storage.run.Parcel;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryApplier {
     private static final WriteOutcome FENCED = new WriteOutcome.Answer(Fences.REFUSAL);
+    private static final WriteOutcome EXPIRED_UNLOADED =
+            new WriteOutcome.Answer(FailureKind.EXPIRED_UNLOADED.failure());
 
     /** Its client makes the write in another cluster. The receipt keeps a late attempt from landing here too, after the way back. */
     private static final Outcome TURNED_AWAY = new Outcome.Failed(
@@ -254,8 +257,7 @@ final class EntryApplier {
                 if (!ingest.fits(state.shape)) {
                     return new WriteOutcome.NotServed();
                 }
-                batch.ingest(ingest.parcel(), timestamp);
-                effects.addIngested(ingest.parcel(), timestamp);
+                ingest(ingest);
             }
             case LogCommand.SetRows(List<Version> rows) -> {
                 MetaRows.write(rows, batch);
@@ -290,6 +292,7 @@ final class EntryApplier {
                 yield done();
             }
             case LogCommand.Load load -> load(load);
+            case LogCommand.Supply supply -> supply(span.intersect(supply.span()), supply.rows());
             case LogCommand.Fence fence -> fence(fence.job(), span.intersect(fence.span()));
             case LogCommand.Discard discard -> discard(discard.job(), span.intersect(discard.span()));
             case LogCommand.TakeBack back -> takeBack(back.job(), span.intersect(back.span()), back.after());
@@ -324,7 +327,11 @@ final class EntryApplier {
         Sessions sessions = state.sessions(timestamp);
         WriteOutcome screened = sessions.screen(attempt, timestamp);
         if (screened != null) {
-            return screened;
+            // Keys never close again, so no earlier attempt got past them.
+            return Sessions.isExpired(attempt.issuedAt(), timestamp)
+                            && attempt.write().anyKey(state.shape.fences().unloaded()::contains)
+                    ? EXPIRED_UNLOADED
+                    : screened;
         }
         Response refusal = refusalOf(attempt.write());
         Outcome outcome;
@@ -397,6 +404,28 @@ final class EntryApplier {
             put(new Version(row.key(), timestamp, row.value(), row.expires()));
         }
         return done();
+    }
+
+    private WriteOutcome supply(Span part, List<Version> rows) {
+        Unloaded missing = state.shape.fences().unloaded().within(part);
+        for (Version row : rows) {
+            if (missing.contains(row.key())) {
+                put(new Version(row.key(), missing.birth(), row.value(), row.expires()));
+            }
+        }
+        return missing.isEmpty() ? done() : setFences(state.shape.fences().afterLoading(part));
+    }
+
+    private void ingest(LogCommand.Ingest ingest) {
+        Parcel parcel = ingest.parcel();
+        if (ingest.isOnline()) {
+            Unloaded missing = state.shape.fences().unloaded().within(parcel.span());
+            batch.ingest(parcel, missing.spans(), missing.birth());
+            state.shape = state.shape.with(state.shape.fences().afterLoading(parcel.span()));
+        } else {
+            batch.ingest(parcel, timestamp);
+        }
+        effects.addIngested(parcel, timestamp);
     }
 
     private WriteOutcome discard(long job, Span part) {

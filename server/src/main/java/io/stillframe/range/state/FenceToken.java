@@ -20,6 +20,12 @@ public final class FenceToken {
      */
     public static final long SUCCESSION = GATE - 2;
 
+    /**
+     * Of the keys that an online restore has yet to load. It is never raised: lifting it lifts the gate, and leaves the keys behind
+     * that {@link Unloaded}. A gate stands only once, so no late request can close them again.
+     */
+    public static final long UNLOADED = GATE - 4;
+
     private static final long JOB_MASK = 0xffff_ffffL;
 
     /** The tokens from here to {@link #CLUSTER_END} are of the whole cluster's fence, which shuts out only clients. They count as one job's. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * {@link FenceToken}. See {@code journal/backups-beside-restores.md}.
  *
  * <p>The cluster's own fence stands beside those. No key changes because of it, so it breaks no history, and once lifted leaves only its token.
+ * So do the {@link Unloaded} spans, which leave nothing.
  */
 public final class Fences {
     public static final Fences NONE = new Fences(List.of());
@@ -28,6 +29,8 @@ public final class Fences {
     private static final Response.Failure LOST = new Response.Failure(
             ErrorCode.TOOOLD,
             "that timestamp cannot be read: `range repair` may have lost writes of these keys then. Start again at a later one");
+
+    public static final Response.Failure NOT_LOADED = FailureKind.NOT_LOADED.failure();
 
     private static final long STANDING = Long.MAX_VALUE;
 
@@ -75,9 +78,36 @@ public final class Fences {
     }
 
     private final List<Fence> fences;
+    private final Unloaded unloaded;
 
-    Fences(List<Fence> fences) {
+    /** Takes what {@link #stored} gives. */
+    Fences(List<Fence> stored) {
+        List<Fence> closed = stored.stream()
+                .filter(fence -> fence.job() == FenceToken.UNLOADED)
+                .toList();
+        fences = stored.stream()
+                .filter(fence -> fence.job() != FenceToken.UNLOADED)
+                .toList();
+        unloaded = closed.isEmpty()
+                ? Unloaded.NONE
+                : new Unloaded(
+                        closed.getFirst().since(),
+                        closed.stream().map(Fence::span).toList());
+    }
+
+    private Fences(List<Fence> fences, Unloaded unloaded) {
         this.fences = fences;
+        this.unloaded = unloaded;
+    }
+
+    public Unloaded unloaded() {
+        return unloaded;
+    }
+
+    /** Whether an online restore may yet load some of the keys, as far as this replica knows. */
+    public boolean mayAwaitRows() {
+        return !unloaded.isEmpty()
+                || fences.stream().anyMatch(fence -> fence.job() == FenceToken.GATE && fence.stands());
     }
 
     static Fences gate(Span span) {
@@ -91,22 +121,30 @@ public final class Fences {
                 return true;
             }
         }
-        return false;
+        return unloaded.contains(key);
     }
 
     public boolean hide(Span span, long asOf, long reader) {
         return !isEmpty()
-                && fences.stream()
-                        .anyMatch(fence ->
-                                fence.hides(asOf, reader) && fence.span().overlaps(span));
+                && (unloaded.overlaps(span)
+                        || fences.stream()
+                                .anyMatch(fence -> fence.hides(asOf, reader)
+                                        && fence.span().overlaps(span)));
     }
 
     /** The answer to a client's read of the key, if it may not have one. */
     public Response.@Nullable Failure refusalOf(Key key, long asOf) {
-        return isEmpty() ? null : refusalOf(new Span(key, key.next()), asOf, Request.NO_JOB);
+        if (isEmpty()) {
+            return null;
+        }
+        Response.Failure refusal = refusalOf(new Span(key, key.next()), asOf, Request.NO_JOB);
+        return refusal == null && unloaded.contains(key) ? NOT_LOADED : refusal;
     }
 
-    /** A client may have read the lost writes of a repair's window, so what is left of that time would be a second state. */
+    /**
+     * A client may have read the lost writes of a repair's window, so what is left of that time would be a second state. Unloaded
+     * keys do not count here, since one who looks only for changes may pass them.
+     */
     public Response.@Nullable Failure refusalOf(Span span, long asOf, long reader) {
         Response.Failure refusal = null;
         for (Fence fence : fences) {
@@ -214,6 +252,9 @@ public final class Fences {
         if (FenceToken.isOfCluster(job)) {
             return withClusterFence(new Fence(job, span, timestamp, STANDING));
         }
+        if (job == FenceToken.UNLOADED || unloaded.overlaps(span)) {
+            return null;
+        }
         List<Fence> result = new ArrayList<>();
         for (Fence fence : fences) {
             boolean sameJob = FenceToken.isSameJob(fence.job(), job);
@@ -242,6 +283,9 @@ public final class Fences {
                                     && fence.span().overlaps(span));
             return (begins ? bornAt(visibleAt, span) : this).withClusterFence(new Fence(job, span, 0, 0));
         }
+        if (job == FenceToken.UNLOADED) {
+            return openUnloaded(span, visibleAt);
+        }
         List<Fence> result = new ArrayList<>();
         for (Fence fence : fences) {
             boolean concerned = fence.stands() && fence.span().overlaps(span);
@@ -252,6 +296,25 @@ public final class Fences {
                     concerned && fence.job() == job ? new Fence(job, fence.span(), fence.since(), visibleAt) : fence);
         }
         return covering(result, new Fence(job, span, 0, job == FenceToken.SUCCESSION ? visibleAt : 0));
+    }
+
+    private Fences openUnloaded(Span span, long birth) {
+        List<Fence> result = new ArrayList<>();
+        List<Span> gated = new ArrayList<>();
+        for (Fence fence : fences) {
+            boolean opens = fence.job() == FenceToken.GATE
+                    && fence.stands()
+                    && fence.span().overlaps(span);
+            result.add(opens ? new Fence(fence.job(), fence.span(), fence.since(), birth) : fence);
+            if (opens) {
+                gated.add(fence.span());
+            }
+        }
+        return new Fences(result, unloaded.plus(new Unloaded(birth, gated)));
+    }
+
+    Fences afterLoading(Span span) {
+        return new Fences(fences, unloaded.without(span));
     }
 
     /** Lifts every job's fence and the gate, and hides all earlier times. */
@@ -265,7 +328,7 @@ public final class Fences {
             }
         }
         result.add(new Fence(FenceToken.SUCCESSION, span, 0, visibleAt));
-        return new Fences(result);
+        return new Fences(result, unloaded);
     }
 
     /** Null if the cluster's fence has had a later token there. */
@@ -290,38 +353,48 @@ public final class Fences {
             }
         }
         result.add(new Fence(wanted.job(), span, since, wanted.until()));
-        return new Fences(result);
+        return new Fences(result, unloaded);
     }
 
-    private static Fences covering(List<Fence> fences, Fence wanted) {
-        boolean covered = fences.stream()
+    private Fences covering(List<Fence> result, Fence wanted) {
+        boolean covered = result.stream()
                 .anyMatch(fence -> fence.job() == wanted.job()
                         && fence.span().contains(wanted.span())
                         && fence.until() >= wanted.until());
         if (!covered) {
-            fences.add(wanted);
+            result.add(wanted);
         }
-        return new Fences(fences);
+        return new Fences(result, unloaded);
     }
 
     Fences within(Span span) {
-        return new Fences(fences.stream()
-                .filter(fence -> fence.span().overlaps(span))
-                .map(fence -> new Fence(fence.job(), fence.span().intersect(span), fence.since(), fence.until()))
-                .toList());
+        return new Fences(
+                fences.stream()
+                        .filter(fence -> fence.span().overlaps(span))
+                        .map(fence ->
+                                new Fence(fence.job(), fence.span().intersect(span), fence.since(), fence.until()))
+                        .toList(),
+                unloaded.within(span));
     }
 
     Fences plus(Fences other) {
         List<Fence> both = new ArrayList<>(fences);
         both.addAll(other.fences);
-        return new Fences(both);
+        return new Fences(both, unloaded.plus(other.unloaded));
     }
 
     List<Fence> all() {
         return fences;
     }
 
+    /** All, and one for each unloaded span. */
+    List<Fence> stored() {
+        List<Fence> stored = new ArrayList<>(fences);
+        unloaded.spans().forEach(span -> stored.add(new Fence(FenceToken.UNLOADED, span, unloaded.birth(), STANDING)));
+        return stored;
+    }
+
     boolean isEmpty() {
-        return fences.isEmpty();
+        return fences.isEmpty() && unloaded.isEmpty();
     }
 }

@@ -150,6 +150,14 @@ public sealed interface LogCommand {
         }
     }
 
+    /** Writes those of the rows that are {@link Unloaded}, and opens the span. It has only the tagged form. */
+    record Supply(Span span, List<Version> rows) implements Routed {
+        @Override
+        public Key routingKey() {
+            return span.start();
+        }
+    }
+
     /** Removes every version behind the fence of a job that is undoing its work. */
     record Discard(long job, Span span) implements Routed {
         @Override
@@ -187,7 +195,14 @@ public sealed interface LogCommand {
         public boolean fits(RangeShape shape) {
             return shape.generation() == generation
                     && !shape.isFrozen()
-                    && shape.fences().admitLoad(job, parcel.span());
+                    && (isOnline()
+                            ? shape.fences().unloaded().overlaps(parcel.span())
+                            : shape.fences().admitLoad(job, parcel.span()));
+        }
+
+        /** If so, it acts as a {@link Supply} of the parcel's span. */
+        public boolean isOnline() {
+            return job == FenceToken.UNLOADED;
         }
     }
 
@@ -209,6 +224,7 @@ public sealed interface LogCommand {
             case Request.Attempt attempt -> Attempt.of(attempt);
             case Request.Fence(long job, Span span) -> new Fence(job, span);
             case Request.Load(long job, List<Version> rows) -> new Load(job, rows);
+            case Request.Supply(Span span, List<Version> rows) -> new Supply(span, rows);
             case Request.Discard(long job, Span span) -> new Discard(job, span);
             case Request.TakeBack(long job, Span span, long after) -> new TakeBack(job, span, after);
             case Request.Unfence(long job, Span span, long visibleAt) -> new Unfence(job, span, visibleAt);

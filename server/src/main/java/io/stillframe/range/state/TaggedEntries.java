@@ -11,6 +11,7 @@ import io.stillframe.storage.run.Parcel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Log entries since 0.7.0: a byte for the kind of command, and then its {@linkplain FieldWriter fields}. No kind or field
@@ -31,6 +32,7 @@ final class TaggedEntries {
     private static final int TAKE_ROLE = 0x28;
     private static final int MERGE = 0x29;
     private static final int TAKE_BACK = 0x2a;
+    private static final int SUPPLY = 0x2b;
     static final int PREPARE = 0x30;
     static final int DECIDE = 0x31;
     static final int RESOLVE = 0x32;
@@ -78,7 +80,9 @@ final class TaggedEntries {
                 encode(TAKE_BACK, out -> writeJob(out, job, span).fixed(AFTER, after));
             case LogCommand.Unfence(long job, Span span, long visibleAt) ->
                 encode(UNFENCE, out -> writeJob(out, job, span).fixed(VISIBLE_AT, visibleAt));
-            case LogCommand.Load(long job, List<Version> rows) -> encodeLoad(job, rows);
+            case LogCommand.Load(long job, List<Version> rows) -> encodeRows(LOAD, out -> out.varint(JOB, job), rows);
+            case LogCommand.Supply(Span span, List<Version> rows) ->
+                encodeRows(SUPPLY, out -> writeSpan(out, span), rows);
             case LogCommand.Ingest(long job, long generation, Parcel parcel) ->
                 encode(
                         INGEST,
@@ -109,7 +113,7 @@ final class TaggedEntries {
             case ATTEMPT -> TaggedAttempts.read(in);
             case PREPARE, DECIDE, RESOLVE, RAISE, FORGET, HOLD_SPAN -> TaggedTransactions.read(kind, in);
             case FENCE, DISCARD, TAKE_BACK, UNFENCE -> readFencing(kind, in);
-            case LOAD -> readLoad(in);
+            case LOAD, SUPPLY -> readLoad(kind, in);
             case INGEST -> readIngest(in);
             case SET_ROWS -> new LogCommand.SetRows(readRows(in));
             case SPLIT -> readSplit(in);
@@ -134,9 +138,11 @@ final class TaggedEntries {
     }
 
     private static FieldWriter writeJob(FieldWriter out, long job, Span span) {
-        return out.varint(JOB, job)
-                .bytes(START, span.start().bytes())
-                .bytes(END, span.end().bytes());
+        return writeSpan(out.varint(JOB, job), span);
+    }
+
+    private static FieldWriter writeSpan(FieldWriter out, Span span) {
+        return out.bytes(START, span.start().bytes()).bytes(END, span.end().bytes());
     }
 
     private static LogCommand readFencing(int kind, FieldReader in) {
@@ -164,35 +170,38 @@ final class TaggedEntries {
         };
     }
 
-    private static byte[] encodeLoad(long job, List<Version> rows) {
+    private static byte[] encodeRows(int kind, UnaryOperator<FieldWriter> head, List<Version> rows) {
         ByteWriter plain = PackedLoad.writerFor(rows);
         writeRows(new FieldWriter(plain), rows);
         PackedLoad load = PackedLoad.pack(plain);
-        ByteWriter out = load.newWriter().writeByte(LOAD);
-        new FieldWriter(out)
-                .varint(JOB, job)
+        ByteWriter out = load.newWriter().writeByte(kind);
+        head.apply(new FieldWriter(out))
                 .varint(PLAIN_BYTES, load.plainBytes())
                 .bytes(PACKED_ROWS, load.packed())
                 .bytes(skippable(PADDING), load.padding());
         return out.toBytes();
     }
 
-    private static LogCommand readLoad(FieldReader in) {
+    private static LogCommand readLoad(int kind, FieldReader in) {
         long job = 0;
+        Key start = Key.EMPTY;
+        Key end = Key.EMPTY;
         int plainBytes = 0;
         byte[] packed = {};
         byte[] padding = {};
         while (in.next()) {
             switch (in.number()) {
                 case JOB -> job = in.varint();
+                case START -> start = in.key();
+                case END -> end = in.key();
                 case PLAIN_BYTES -> plainBytes = in.count();
                 case PACKED_ROWS -> packed = in.bytes();
                 case PADDING -> padding = in.bytes();
                 default -> in.skip();
             }
         }
-        return new LogCommand.Load(
-                job, readRows(FieldReader.of(new PackedLoad(plainBytes, packed, padding).unpack(), 0)));
+        List<Version> rows = readRows(FieldReader.of(new PackedLoad(plainBytes, packed, padding).unpack(), 0));
+        return kind == LOAD ? new LogCommand.Load(job, rows) : new LogCommand.Supply(new Span(start, end), rows);
     }
 
     private static LogCommand readIngest(FieldReader in) {

@@ -91,7 +91,7 @@ final class TaggedStates {
     }
 
     static void writeFences(FieldWriter out, Fences fences) {
-        for (Fences.Fence fence : fences.all()) {
+        for (Fences.Fence fence : fences.stored()) {
             int start = out.begin(FENCE);
             writeSpan(out.varint(ID, fence.job()), fence.span());
             out.fixed(SINCE, fence.since()).fixed(UNTIL, fence.until()).end(start);

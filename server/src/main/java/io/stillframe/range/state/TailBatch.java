@@ -69,7 +69,7 @@ final class TailBatch implements Store.Batch {
     }
 
     @Override
-    public void ingest(Parcel parcel, long timestamp) {
+    public void ingest(Parcel parcel, List<Span> parts, long timestamp) {
         throw unsupported();
     }
 

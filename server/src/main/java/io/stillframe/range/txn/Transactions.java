@@ -56,6 +56,9 @@ public final class Transactions {
 
     /** Any thread. */
     public void serve(Request request, Consumer<Response> reply) {
+        if (requests.unloaded.holdBack(request, reply)) {
+            return;
+        }
         if (request instanceof Request.Attempt attempt) {
             serveAttempt(attempt, reply);
         } else if (request instanceof Request.OfTransaction step) {
@@ -121,5 +124,6 @@ public final class Transactions {
     /** For the range loop. The replica has applied entries, or has a new state. */
     public void onChanged(Replica replica) {
         recovery.onChanged(replica);
+        requests.unloaded.onChanged(replica);
     }
 }

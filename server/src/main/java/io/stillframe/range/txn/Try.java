@@ -236,7 +236,9 @@ final class Try implements Proposal.Stamper {
             logDecision(0, List.of());
             return;
         }
-        if (FailureKind.OUTAGE_IN_DOUBT.matches(vote) || FailureKind.CLUSTER_PAUSED.matches(vote)) {
+        if (FailureKind.NOT_LOADED.matches(vote)
+                || FailureKind.OUTAGE_IN_DOUBT.matches(vote)
+                || FailureKind.CLUSTER_PAUSED.matches(vote)) {
             transaction.answer(vote);
             return;
         }

@@ -49,7 +49,7 @@ final class Backlogs {
 
         /** The size is the one that {@link Validation} gives. */
         Backlog.Part of(Request request, int size) {
-            if (request instanceof Request.Load) {
+            if (request instanceof Request.Load || request instanceof Request.Supply) {
                 return cargo;
             }
             if (request instanceof Request.Resolve) {

@@ -2,7 +2,9 @@ package io.stillframe.storage.run;
 
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.protocol.Span;
 import io.stillframe.storage.row.Interval;
+import java.util.List;
 
 /**
  * The part of a segment that a run uses. Clears and compactions take rows away by narrowing slices, without
@@ -35,6 +37,16 @@ public record Slice(Segment segment, Interval interval, long bytes, long ceiling
         }
         return new Slice(
                 segment, common, Math.min(bytesWithin(common), segment.summary().rowBytes() - 1L), ceiling);
+    }
+
+    /** Its parts in these spans, which are in order. Their sizes are guessed, so that nothing is read. */
+    public List<Slice> partsIn(List<Span> spans) {
+        long guessedBytes = (bytes - 1) / spans.size();
+        return spans.stream()
+                .map(span -> interval.intersect(Interval.of(span)))
+                .filter(part -> !part.isEmpty())
+                .map(part -> new Slice(segment, part, guessedBytes, ceiling))
+                .toList();
     }
 
     /** A clear must get past a damaged index, since that is how the store gets rid of one. */

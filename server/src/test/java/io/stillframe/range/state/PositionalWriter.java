@@ -52,6 +52,7 @@ public final class PositionalWriter {
                 writeJob(out, UNFENCE, job, span).writeLong(visibleAt);
             case LogCommand.Load load -> out = pack(load);
             case LogCommand.TakeBack _ -> throw new IllegalStateException("0.6.0 takes no versions back");
+            case LogCommand.Supply _ -> throw new IllegalStateException("0.6.0 has no online restores");
             case LogCommand.OfTransaction _ -> throw new IllegalStateException("0.6.0 has no transactions");
             case LogCommand.Ingest(long job, long generation, Parcel parcel) ->
                 writeParcel(out.writeByte(INGEST).writeVarint(job).writeVarint(generation), parcel);

@@ -50,7 +50,7 @@ final class WatchedStore {
             } else if (method.getName().equals("put") && !wasEmptied((Version) arguments[0], copiedThreshold[0])) {
                 versions.add((Version) arguments[0]);
             } else if (method.getName().equals("ingest")) {
-                ingestedAt.put((Parcel) arguments[0], (Long) arguments[1]);
+                ingestedAt.put((Parcel) arguments[0], (Long) arguments[arguments.length - 1]);
             } else if (method.getName().equals("cachedLatest")
                     && world.misreadingStores().contains(store)) {
                 return Misreader.misread((Key) arguments[0], batch.cachedLatest((Key) arguments[0]));

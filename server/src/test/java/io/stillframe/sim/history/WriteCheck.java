@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -100,7 +101,7 @@ final class WriteCheck {
     }
 
     /** Takes the calls in the order in which they began. */
-    void run(List<WriteCall> calls, List<Span> clientKeys) {
+    void run(List<WriteCall> calls, List<Span> clientKeys, Set<Version> inherited) {
         List<WriteCall> unsettled = new ArrayList<>();
         for (WriteCall call : calls) {
             if (call.answer != null) {
@@ -119,7 +120,7 @@ final class WriteCheck {
                 .sorted(Comparator.comparing(version -> !version.isLive()))
                 .toList();
         for (Version version : versions) {
-            if (!authors.containsKey(version)) {
+            if (!authors.containsKey(version) && !inherited.contains(version)) {
                 attribute(version, unsettled);
             }
         }
