@@ -30,13 +30,15 @@ final class FeedConsumer {
     private final AsyncClient client;
     private final Span span;
     private final int limit;
+ private final long grainNanos;
     private final List<FeedRecord> feeds = new ArrayList<>();
     private @Nullable String cursor;
     private long givenBytes;
     private boolean hurrying;
     private boolean stopped;
 
-    private FeedConsumer(World world, String name, Span span) {
+    private FeedConsumer(World world, String name, Span span, long grainNanos) {
+ this.grainNanos = grainNanos;
         this.world = world;
         this.simulator = world.simulator();
 
@@ -51,11 +53,16 @@ final class FeedConsumer {
     }
 
     static List<FeedConsumer> startAll(World world) {
+        return startAll(world, 1);
+    }
+
+    /** A feed starts a multiple of the grain before the present. A restored cluster takes only whole microseconds. */
+    static List<FeedConsumer> startAll(World world, long grainNanos) {
         if (!world.shape().has(Extra.FEEDS)) {
             return List.of();
         }
         Span some = world.keys().randomSpan(world.simulator().random());
-        return List.of(new FeedConsumer(world, "consumer1", Span.ALL), new FeedConsumer(world, "consumer2", some));
+        return List.of(new FeedConsumer(world, "consumer1", Span.ALL, grainNanos), new FeedConsumer(world, "consumer2", some, grainNanos));
     }
 
     /**
@@ -92,7 +99,8 @@ final class FeedConsumer {
         client.now().whenComplete((now, failure) -> {
             if (failure == null) {
                 cursor = null;
-                feeds.add(new FeedRecord(span, now - simulator.between(Duration.ofMillis(5), Duration.ofSeconds(1))));
+                long backNanos = simulator.between(Duration.ofMillis(5), Duration.ofSeconds(1));
+ feeds.add(new FeedRecord(span, now - backNanos / grainNanos * grainNanos));
             }
             later(failure == null ? this::read : this::begin);
         });

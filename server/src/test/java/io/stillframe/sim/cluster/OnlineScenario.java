@@ -64,18 +64,20 @@ public final class OnlineScenario {
         replicas.awaitAgreement();
         Nemesis nemesis = new Nemesis(world, terminal, hosts, List.of());
         Reshaper reshaper = new Reshaper(world, terminal, nemesis);
-        simulator.after(FAULTY_PERIOD.toNanos(), () -> {
+        Runnable heal = () -> {
             nemesis.heal();
             reshaper.stop();
-        });
-        long healedAtNanos = simulator.nowNanos() + FAULTY_PERIOD.toNanos();
+        };
+        simulator.after(2 * FAULTY_PERIOD.toNanos(), heal);
 
         JobInfo job = restoreUntilServing(nemesis);
+        simulator.after(FAULTY_PERIOD.toNanos(), heal);
+        long healedAtNanos = simulator.nowNanos() + FAULTY_PERIOD.toNanos();
         withholdFiles();
         List<Application> users = Application.startAll(world);
         // A feed starts up to a second back, which must not be before the birth.
         simulator.runFor(Duration.ofSeconds(2));
-        List<FeedConsumer> consumers = FeedConsumer.startAll(world);
+        List<FeedConsumer> consumers = FeedConsumer.startAll(world, 1_000);
         boolean backsUp = simulator.chance(0.6) && takeOver();
         do {
             simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(200), Duration.ofSeconds(3))));
