@@ -1,4 +1,4 @@
-"""A read-only stand-in for S3 on loopback. It serves a folder, and waits before each answer."""
+"""A read-only stand-in for S3 on loopback. It serves a folder, and waits before each answer. It can pretend to store holds."""
 
 import contextlib
 import http.server
@@ -16,15 +16,16 @@ ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "none", "AWS_SECRET_ACCESS_KEY": "none", "AW
 class SlowBucket(http.server.ThreadingHTTPServer):
     request_queue_size = 1024
 
-    def __init__(self, folder: Path, delay_seconds: float) -> None:
+    def __init__(self, folder: Path, delay_seconds: float, takes_holds: bool) -> None:
         super().__init__(("127.0.0.1", 0), _Handler)
         self.folder, self.delay_seconds, self.requests = folder.resolve(), delay_seconds, 0
+        self.takes_holds = takes_holds
         self.uri = f"s3://backups?endpoint=http://127.0.0.1:{self.server_port}"
 
 
 @contextlib.contextmanager
-def serving(folder: Path, delay_seconds: float) -> Iterator[SlowBucket]:
-    with SlowBucket(folder, delay_seconds) as bucket:
+def serving(folder: Path, delay_seconds: float, takes_holds: bool = False) -> Iterator[SlowBucket]:
+    with SlowBucket(folder, delay_seconds, takes_holds) as bucket:
         threading.Thread(target=bucket.serve_forever, daemon=True).start()
         try:
             yield bucket
@@ -46,7 +47,11 @@ class _Handler(http.server.BaseHTTPRequestHandler):
 
     def do_PUT(self) -> None:
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self._refuse(403, "AccessDenied")
+        if self.server.takes_holds and self.path.startswith("/backups/holds/"):
+            time.sleep(self.server.delay_seconds)
+            self._answer(200, "")
+        else:
+            self._refuse(403, "AccessDenied")
 
     do_POST = do_DELETE = do_PUT
 

@@ -67,6 +67,10 @@ final class Wants {
     /** About how many requests there were. */
     long in(Span span) {
         forgetOld();
+        return rememberedIn(span);
+    }
+
+    private long rememberedIn(Span span) {
         return requests.tailMap(span.start(), true).entrySet().stream()
                 .takeWhile(wanted -> span.endsAfter(wanted.getKey()))
                 .mapToLong(Map.Entry::getValue)
@@ -80,7 +84,7 @@ final class Wants {
         return requests.keySet().stream()
                 .flatMap(key -> Stream.ofNullable(assignment.queuedAt(key)))
                 .distinct()
-                .max(Comparator.comparingLong(extent -> in(extent.span())))
+                .max(Comparator.comparingLong(extent -> rememberedIn(extent.span())))
                 .orElse(null);
     }
 
