@@ -28,12 +28,21 @@ public final class States {
 
     private static final int PROBED_FILES_MAX = 100_000;
 
+ /** A few requests list so many. */
+ private static final int QUICKLY_PROBED_FILES_MAX = 5_000;
+
     private final Archive archive;
     private final Inventory inventory;
     private final Judge judge;
     private final DataFiles files;
+ private final int probedFilesMax;
 
     States(Archive archive, Judge judge, DataFiles files) {
+        this(archive, judge, files, PROBED_FILES_MAX);
+    }
+
+    private States(Archive archive, Judge judge, DataFiles files, int probedFilesMax) {
+        this.probedFilesMax = probedFilesMax;
         this.archive = archive;
         this.inventory = judge.inventory();
         this.judge = judge;
@@ -55,8 +64,13 @@ public final class States {
         return state(chooseWithFiles(asOf, clusterId, span), span, acceptsIncomplete);
     }
 
+    /** The same states, for one who has only seconds to choose. It looks for the files of small backups alone. */
+    public States inAHurry() {
+        return new States(archive, judge, files, QUICKLY_PROBED_FILES_MAX);
+    }
+
     /**
-     * The same for a drill. It looks for every file of the shortest chain, also outside a sample, and refuses where a
+     * Like {@link #toRestore}, for a drill. It looks for every file of the shortest chain, also outside a sample, and refuses where a
      * restore would go round a missing one.
      */
     public Chain toDrill(@Nullable Long asOf, String clusterId) {
@@ -124,7 +138,7 @@ public final class States {
         Parallel<Optional<String>> probes =
                 new Parallel<>(inventory.destination().concurrentReads(), found -> found.ifPresent(lacking::add));
         backups.subList(Math.max(0, backups.size() - PROBED_BACKUPS_MAX), backups.size()).stream()
-                .filter(backup -> backup.files() <= PROBED_FILES_MAX)
+                .filter(backup -> backup.files() <= probedFilesMax)
                 .forEach(backup -> probes.submit(() -> Optional.of(backup.id()).filter(_ -> lacksFiles(backup, span))));
         probes.awaitAll();
         return lacking.stream().findFirst();

@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs;
 
+import io.stillframe.archive.States;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
@@ -26,10 +27,8 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
     /** Reads manifests and catalogs, and data only of a backup that is noted as damaged. */
     static Archive.State choose(Archive archive, Order order, RestoringCluster cluster) {
         String source = order.collection().cluster();
-        Archive.State state = order.mode() == RestoreMode.FOLLOW
-                ? archive.states().toFollow(source, order.acceptsIncomplete())
-                : archive.states()
-                        .toRestore(
+        States states = order.mode() == RestoreMode.ONLINE ? archive.states().inAHurry() : archive.states();
+        Archive.State state = order.mode() == RestoreMode.FOLLOW ? states.toFollow(source, order.acceptsIncomplete()) : states.toRestore(
                                 order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
                                 source,
                                 Renaming.orNone(order.renaming()).sourceOf(order.span()),

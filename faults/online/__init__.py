@@ -1,0 +1,1 @@
+"""A cluster that serves while it is restored, under faults."""
