@@ -1,5 +1,13 @@
 package io.stillframe.backup;
 
+import io.stillframe.environment.Release;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.restore.PieceLoader;
+import io.stillframe.range.state.FenceToken;
+import io.stillframe.backup.work.Location;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import io.stillframe.backup.work.Work;
 import java.util.List;
 import java.util.Arrays;
 import io.stillframe.backup.api.JobCalls;
@@ -44,6 +52,7 @@ import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 
 /** {@code init --restore --online}. */
+@Execution(ExecutionMode.CONCURRENT)
 class OnlineRestoreTest extends ClusterFixture {
     private static final int KEYS = 240;
     private static final int KEYS_PER_RANGE = 20;
@@ -192,6 +201,17 @@ class OnlineRestoreTest extends ClusterFixture {
     }
 
     @Test
+    void aLateCallOfARestoreThatWasGivenUpBringsNoKeysOfItsTime() {
+        servePaused();
+        Work.Load earlier = new Work.Load(FenceToken.UNLOADED, Location.parse(URI, null), List.of(full.id()), full.asOf(), null);
+        for (TestNode node : restored.nodes) {
+            restored.await(() -> restored.client.call(node.address(), new PieceLoader.OpenBackups(earlier), Duration.ofSeconds(5)));
+        }
+
+        assertThat(get(key(KEYS - 1)).value()).isEqualTo(valueOf(key(KEYS - 1)));
+    }
+
+    @Test
     void theRangeThatIsWantedLoadsFirst() {
         restored = cluster.replace(new Admin.InitForRestore());
         restored.set("restore.rate", "2KiB");
@@ -231,6 +251,41 @@ class OnlineRestoreTest extends ClusterFixture {
         assertThatThrownBy(() -> get(key(1))).matches(failure -> Futures.codeOf(failure) == ErrorCode.RESTORING);
         restored.completed(restored.call(new JobCalls.RestoreCluster(7, URI, null, NEWEST, null, false)));
         assertThat(restored.contents()).isEqualTo(saved);
+    }
+
+    @Test
+    void aClusterThatCouldStillGoBackToThePreviousReleaseRefusesIt() {
+        cluster.nodes.forEach(node -> node.release = Release.PREVIOUS);
+        restored = cluster.replace(new Admin.InitForRestore());
+        for (TestNode node : restored.nodes) {
+            node.cutPower();
+            node.release = Release.CURRENT;
+            node.start();
+            pass(5);
+        }
+
+        assertThatThrownBy(this::start).hasMessageContaining("upgrade finalize");
+    }
+
+    @Test
+    void aRepairTakesTheKeysThatTheSurvivorLacksFromTheClustersOwnBackups() {
+        JobInfo job = servePaused();
+        restored.await(() -> restored.client.delete(key(0)));
+        ScheduleOptions continuous = ScheduleOptions.DEFAULTS.with(
+                Json.MAPPER.createObjectNode().put("full", "0 0 29 2 *").put("continuous", true));
+        restored.call(new ScheduleCalls.AddSchedule(1, URI, true, continuous));
+        pass(15);
+        restored.nodes.subList(0, 2).forEach(TestNode::cutPower);
+        pass(3);
+
+        restored.until(
+                () -> new RepairRanges(List.of(1, 2), URI, null, false, false, true, false),
+                report -> report.waitingFor() == null);
+
+        assertThat(restored.contents()).isEqualTo(saved.subList(1, saved.size()));
+        restored.call(new JobCalls.ResumeJob(job.job()));
+        restored.hurry(job);
+        assertThat(restored.contents()).isEqualTo(saved.subList(1, saved.size()));
     }
 
     private JobInfo start() {

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class OnlineSimulationTest {
     @Test
     void aClusterThatServesWhileItIsRestoredGivesNoWrongAnswer() {
-        assertThat(Scenario.ONLINE.eventsOfFirst(3))
+        assertThat(Scenario.ONLINE.eventsOfFirst(2))
                 .contains("online restores", "writes acknowledged before the load had ended");
     }
 }

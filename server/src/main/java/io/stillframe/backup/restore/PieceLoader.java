@@ -1,5 +1,6 @@
 package io.stillframe.backup.restore;
 
+import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.ReadAheadShares;
@@ -90,6 +91,10 @@ public final class PieceLoader implements KeyDemand.Source {
     private final Map<Span, CompletableFuture<Void>> pieces = new LinkedHashMap<>();
 
     private Work.@Nullable Load load;
+
+    /** Whether the keys are to come from that. Until then it may be of a restore that has been given up, for one to another time. */
+    private boolean confirmed;
+
     private @Nullable CompletableFuture<Archive> archive;
     private @Nullable CompletableFuture<Opened> source;
     private Loop.@Nullable Timer ticking;
@@ -112,7 +117,9 @@ public final class PieceLoader implements KeyDemand.Source {
         demand.setSource(this);
         cluster.forwardToLeader(FindOnlineRestore.class, Role.NODE);
         cluster.handle(OpenBackups.class, Role.NODE, call -> {
-            use(call.load());
+            if (!confirmed) {
+                use(call.load());
+            }
             return source().thenApply(_ -> new Call.Ok());
         });
         cluster.reportWarnings(() -> Stream.ofNullable(trouble)
@@ -191,7 +198,7 @@ public final class PieceLoader implements KeyDemand.Source {
         }
         long bytes = cluster.tuning().valueOf(PIECE_BYTES);
         Key key = wanted.key();
-        return source().thenCompose(opened -> {
+        return confirmedSource().thenCompose(opened -> {
             Blocking blocking = opened.blocking();
             return blocking.call(() -> pieceAround(opened, key, bytes)).thenCompose(whole -> {
                 Span closed = demand.unloadedAround(key);
@@ -263,19 +270,19 @@ public final class PieceLoader implements KeyDemand.Source {
         });
     }
 
+    private CompletableFuture<Opened> confirmedSource() {
+        return confirmed
+                ? source()
+                : review().thenCompose(_ -> confirmed ? source() : Futures.failed(ErrorCode.UNAVAILABLE, "no online restore is on record"));
+    }
+
     private CompletableFuture<Opened> source() {
         if (ticking == null) {
             reviewedNanos = loop.nanoTime();
             ticking = loop.repeat(TICK, this::tick);
         }
         if (source == null || source.isCompletedExceptionally()) {
-            CompletableFuture<?> known = load != null
-                    ? CompletableFuture.allOf()
-                    : cluster.callLeader(new FindOnlineRestore())
-                            .thenAccept(found -> load = load == null ? found.load() : load);
-            source = known.thenCompose(_ -> load == null
-                    ? Futures.failed(ErrorCode.UNAVAILABLE, "no online restore is on record")
-                    : open(load));
+            source = open(requireNonNull(load));
         }
         return source;
     }
@@ -292,7 +299,6 @@ public final class PieceLoader implements KeyDemand.Source {
                 Strays.readUnlessStray(opened, location, () -> opened.chain(work.chain(), work.asOf())))));
     }
 
-    /** An earlier restore may have been given up before it opened the keys. */
     private void use(Work.Load work) {
         if (!work.equals(load)) {
             closeCollection();
@@ -305,14 +311,15 @@ public final class PieceLoader implements KeyDemand.Source {
         if (loop.nanoTime() - reviewedNanos >= REVIEW_PERIOD.toNanos()) {
             reviewedNanos = loop.nanoTime();
             trouble = keys.values().stream().anyMatch(CompletableFuture::isCompletedExceptionally) ? trouble : null;
-            cluster.callLeader(new FindOnlineRestore()).thenAccept(this::review);
+            review();
         }
     }
 
-    private void review(OnlineRestore found) {
-        if (found.load() != null) {
-            use(found.load());
-        }
+    private CompletableFuture<Void> review() {
+        return cluster.callLeader(new FindOnlineRestore()).thenAccept(this::onFound);
+    }
+
+    private void onFound(OnlineRestore found) { if (found.load() != null) { use(found.load()); confirmed = true; }
         if (found.hasEnded() && loading == 0 && ticking != null) {
             ticking.cancel();
             ticking = null;
@@ -325,8 +332,7 @@ public final class PieceLoader implements KeyDemand.Source {
         if (load != null && archive != null) {
             archives.close(load.location(), archive);
         }
-        load = null;
-        archive = null;
+        load = null; confirmed = false; archive = null;
         source = null;
     }
 }

@@ -110,6 +110,20 @@ class StoredBytesTest {
         assertThat(new RangeStore(store).recover().states().getFirst().encode()).isEqualTo(left.encode());
     }
 
+    @Test
+    void norDoesWhatAnOnlineRestoreLogsAndStores() throws IOException {
+        form = LogForm.TAGGED;
+        RangeState state = RangeState.founded(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), true), true);
+        ranges.found(List.of(state));
+
+        apply(state, new LogCommand.Unfence(FenceToken.UNLOADED, Span.ALL, START));
+        apply(state, new LogCommand.Supply(FENCED, List.of(row("m1", "v"))));
+        note("state", state.encode());
+
+        assertThat(String.join("", lines)).isEqualTo(pinned("online"));
+        assertThat(RangeState.decode(form, state.encode()).encode()).isEqualTo(state.encode());
+    }
+
     /** Version 0.7.0 gave each hold its anchor. */
     @Test
     void repeatedAnchorsReadAsTheSharedOnes() throws IOException {
