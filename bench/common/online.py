@@ -1,4 +1,4 @@
-"""For `bench/drill online`: times an online restore from a slow bucket against an offline one, and the reads beside it."""
+"""For `bench/drill online`: times an online restore from a slow bucket against an offline one, and reads beside it."""
 
 import argparse
 import contextlib
@@ -63,9 +63,10 @@ def _serve(folder: Path, delay_seconds: float, pipe: Connection) -> None:
 @contextlib.contextmanager
 def new_site(options: argparse.Namespace, scratch: Path, source: Path,
              figures: Figures) -> Iterator[tuple[CommandLine, list[object]]]:
-    """Unformed nodes, and the words that name the chain. The bucket has its own process, so that it delays no reader."""
+    """Unformed nodes, and the words that name the chain. The bucket has its own process, to delay no reader."""
     ours, theirs = multiprocessing.Pipe()
-    bucket = multiprocessing.Process(target=_serve, args=(source / "chain", options.delay_ms / 1000, theirs), daemon=True)
+    bucket = multiprocessing.Process(target=_serve, args=(source / "chain", options.delay_ms / 1000, theirs),
+                                     daemon=True)
     bucket.start()
     addresses = loopback_addresses(options.base_port, options.nodes)
     cores = options.cores.split("/") if options.cores else [None]
@@ -106,7 +107,7 @@ def offline(options: argparse.Namespace, scratch: Path, source: Path) -> Figures
 
 
 def online(options: argparse.Namespace, scratch: Path, source: Path) -> Figures:
-    """Reads come at a steady rate, and are timed from when they were due. One that took less than the bucket does was of a loaded key."""
+    """Reads are timed from when they were due. One that was faster than the bucket was of a loaded key."""
     figures: Figures = {}
     with new_site(options, scratch, source, figures) as (cli, chain), ThreadPoolExecutor(READERS) as readers:
         start = time.monotonic()
@@ -117,7 +118,8 @@ def online(options: argparse.Namespace, scratch: Path, source: Path) -> Figures:
             reads[0].result()
             figures["first_read_seconds"] = time.monotonic() - start
             new_key = random_key(options) + "+"
-            if resp.ask(resp.redis_address(cli.addresses[0]), None, [["SET", new_key, "1", "NX"], ["DEL", new_key]]) != ["OK", 1]:
+            writes = [["SET", new_key, "1", "NX"], ["DEL", new_key]]
+            if resp.ask(resp.redis_address(cli.addresses[0]), None, writes) != ["OK", 1]:
                 raise Failed("the first write was not applied")
             figures["first_write_seconds"] = time.monotonic() - start
             due = time.monotonic()

@@ -1,4 +1,4 @@
-"""A read-only stand-in for S3 on loopback. It serves a folder, and waits before each answer. It can pretend to store holds."""
+"""A read-only stand-in for S3 on loopback. It serves a folder after a delay, and can pretend to store holds."""
 
 import contextlib
 import http.server

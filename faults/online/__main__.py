@@ -1,7 +1,8 @@
-"""Restores a cluster with --online, slowly, and uses it from its first second while nodes are killed and frozen and ranges split.
+"""Restores a cluster with --online, slowly, and uses it while nodes are killed and frozen and ranges split.
 
-Redis clients transfer money between the backup's accounts, delete its keys, try to insert keys that it has, and read others, some of
-which expire. The cluster takes its backups over meanwhile. If the record is sound, errors are planted in it, which must all be caught.
+Redis clients transfer money between the backup's accounts, delete its keys, try to insert keys that it has, and read
+others, some of which expire. The cluster takes its backups over meanwhile. If the record is sound, errors are planted
+in it, which must all be caught.
 """
 
 import argparse

@@ -72,7 +72,8 @@ class Recovery(contextlib.ExitStack):
                 thread.join()
 
     def take_over(self) -> None:
-        schedule = self._cli("schedule", "create", *self._collection, "--full", "@yearly", "--continuous", "--take-over")
+        schedule = self._cli("schedule", "create", *self._collection, "--full", "@yearly", "--continuous",
+                             "--take-over")
         if "borrowed" not in schedule:
             raise Failed(f"no full was borrowed: {schedule}")
         self._await_backup(int(self._cli("put", "taken", "over")["ts"]))
@@ -87,7 +88,8 @@ class Recovery(contextlib.ExitStack):
             self._cli("range", "split", *(self._key(random.randrange(self._keys)) for _ in range(3)))
         status = self._cli("status")
         leader = [node["addr"] for node in status["nodes"] if node["id"] == status["meta_leader"]]
-        victims = {"kill all": self._nodes, "kill the leader": [node for node in self._nodes if node.address in leader]}.get(
+        leading = [node for node in self._nodes if node.address in leader]
+        victims = {"kill all": self._nodes, "kill the leader": leading}.get(
             blow, [random.choice(self._nodes)])
         for node in victims:
             node.send_signal(signal.SIGSTOP) if blow == "freeze a node" else node.stop()
@@ -118,7 +120,8 @@ class Recovery(contextlib.ExitStack):
 
     def _back_up(self) -> None:
         """A full, and an incremental with other balances."""
-        cli, saved = CommandLine(self._cli.program, [self._lost.address], seconds_max=PATIENCE_SECONDS), self._record.saved
+        cli = CommandLine(self._cli.program, [self._lost.address], seconds_max=PATIENCE_SECONDS)
+        saved = self._record.saved
         cli.offline("backup", "new-key", self._collection[-1])
         with self._lost:
             cli("init")
@@ -131,13 +134,15 @@ class Recovery(contextlib.ExitStack):
             resp.ask(self._lost.redis_address, None, [["SET", key, value] for key, value in changed.items()])
             lifetimes = {key: random.randint(*LEASE_SECONDS) for key in self._leases}
             start = time.time()
-            resp.ask(self._lost.redis_address, None, [["SET", key, "1", "EX", str(left)] for key, left in lifetimes.items()])
+            resp.ask(self._lost.redis_address, None,
+                     [["SET", key, "1", "EX", str(left)] for key, left in lifetimes.items()])
             self._record.deadlines = {key: (start + left, time.time() + left) for key, left in lifetimes.items()}
             cli("backup", "create", *self._collection, "--incremental")
 
     def _await_backup(self, moment: int) -> None:
         wait_until("a backup of the last write",
-                   lambda: int(self._cli("schedule", "list")["schedules"][0]["last_success"]) >= moment, PATIENCE_SECONDS)
+                   lambda: int(self._cli("schedule", "list")["schedules"][0]["last_success"]) >= moment,
+                   PATIENCE_SECONDS)
 
     def _is_whole(self) -> bool:
         with contextlib.suppress(Failed):

@@ -120,7 +120,7 @@ class ArchitectureTest {
     @Test
     void fewClassesReadTheRoughClock() {
         String keepingTime = "ClusterClock|Timelines|Timekeeper|Company|RangeHost|Outbox|Reporter|LeaderCalls|Node";
-        String delayed = "Agent|ChangeReader|Inquiries|Recovery|RightsLease|SpanCheck|Transaction";
+        String delayed = "Agent|ChangeReader|Inquiries|Recovery|RightsLease|SpanCheck|Transaction|UnloadedKeys";
         String reporting = "DamageRepair|DifferingReplicas|ReplicaAudit|HeldLeases|WaitingRoom|FrontDoor|LoopParts";
         String repairing = "BackupService|BuildingSite";
         noClasses()

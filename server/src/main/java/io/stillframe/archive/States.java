@@ -28,14 +28,14 @@ public final class States {
 
     private static final int PROBED_FILES_MAX = 100_000;
 
- /** A few requests list so many. */
- private static final int QUICKLY_PROBED_FILES_MAX = 5_000;
+    /** A few requests list so many. */
+    private static final int QUICKLY_PROBED_FILES_MAX = 5_000;
 
     private final Archive archive;
     private final Inventory inventory;
     private final Judge judge;
     private final DataFiles files;
- private final int probedFilesMax;
+    private final int probedFilesMax;
 
     States(Archive archive, Judge judge, DataFiles files) {
         this(archive, judge, files, PROBED_FILES_MAX);

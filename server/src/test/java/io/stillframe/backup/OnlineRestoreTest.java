@@ -1,55 +1,56 @@
 package io.stillframe.backup;
 
-import io.stillframe.environment.Release;
-import io.stillframe.backup.api.RepairCalls.RepairRanges;
-import io.stillframe.backup.restore.PieceLoader;
-import io.stillframe.range.state.FenceToken;
-import io.stillframe.backup.work.Location;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import io.stillframe.backup.work.Work;
-import java.util.List;
-import java.util.Arrays;
-import io.stillframe.backup.api.JobCalls;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import io.stillframe.protocol.Version;
-import io.stillframe.protocol.Direction;
-import io.stillframe.backup.api.RecoveryCalls;
-import java.util.stream.IntStream;
-import io.stillframe.protocol.Json;
-import io.stillframe.backup.api.JobInfo;
-import io.stillframe.backup.api.JobState;
-import io.stillframe.runtime.Futures;
-import io.stillframe.archive.format.Keyring;
-import io.stillframe.backup.api.ScheduleCalls;
-import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.protocol.Request;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.BeforeEach;
-import io.stillframe.protocol.Condition;
-import io.stillframe.archive.Archive;
-import io.stillframe.client.AsyncClient;
-import io.stillframe.archive.log.CollectionLog;
-import io.stillframe.meta.Admin;
-import io.stillframe.protocol.Write;
-import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.protocol.Key;
-import io.stillframe.protocol.FindOrigin;
-import io.stillframe.archive.Chain;
-import io.stillframe.archive.format.PieceIndex;
-import java.time.Duration;
-import io.stillframe.archive.format.DataFiles;
-import io.stillframe.backup.api.ScheduleOptions;
-import io.stillframe.protocol.Span;
-import io.stillframe.archive.format.Manifest;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.Step;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.Archive;
+import io.stillframe.archive.Chain;
+import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.PieceIndex;
+import io.stillframe.archive.log.CollectionLog;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleOptions;
+import io.stillframe.backup.restore.PieceLoader;
+import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Work;
+import io.stillframe.client.AsyncClient;
+import io.stillframe.environment.Release;
+import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.Direction;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindOrigin;
+import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Step;
+import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
+import io.stillframe.range.state.FenceToken;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** {@code init --restore --online}. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -97,12 +98,17 @@ class OnlineRestoreTest extends ClusterFixture {
 
         assertThat(get(key(7)).isLive()).isFalse();
         assertThat(get(key(9)).value()).isEqualTo(valueOf(key(9)));
-        assertThat(restored.await(() -> restored.client.write(putIfAbsent(key(70)))).applied()).isFalse();
-        assertThat(restored.await(() -> restored.client.write(acrossRanges)).applied()).isTrue();
-        assertThat(restored.await(() -> restored.client.scan(Span.ALL, Request.LATEST, 1, Direction.REVERSE)).rows())
+        assertThat(restored.await(() -> restored.client.write(putIfAbsent(key(70))))
+                        .applied())
+                .isFalse();
+        assertThat(restored.await(() -> restored.client.write(acrossRanges)).applied())
+                .isTrue();
+        assertThat(restored.await(() -> restored.client.scan(Span.ALL, Request.LATEST, 1, Direction.REVERSE))
+                        .rows())
                 .extracting(Version::key)
                 .containsExactly(key(KEYS - 1));
-        assertThatThrownBy(() -> restored.call(new JobCalls.CancelJob(job.job()))).hasMessageContaining("cannot be cancelled");
+        assertThatThrownBy(() -> restored.call(new JobCalls.CancelJob(job.job())))
+                .hasMessageContaining("cannot be cancelled");
         restored.nodes.forEach(TestNode::cutPower);
         restored.nodes.forEach(TestNode::start);
         assertThat(get(key(100)).value()).isEqualTo(valueOf(key(100)));
@@ -127,7 +133,8 @@ class OnlineRestoreTest extends ClusterFixture {
         assertNotLoaded(() -> client.get(key(100)));
         assertNotLoaded(() -> client.put(key(100), VALUE));
         assertNotLoaded(() -> client.scan(Span.ALL.withStart(key(100)), 1));
-        assertNotLoaded(() -> client.write(new Write(List.of(), List.of(Step.delete(key(1)), Step.delete(key(100))), false)));
+        assertNotLoaded(() ->
+                client.write(new Write(List.of(), List.of(Step.delete(key(1)), Step.delete(key(100))), false)));
         assertThat(get(key(1)).value()).isEqualTo(VALUE);
         assertThat(restored.status().warnings()).anyMatch(warning -> warning.contains("could not load keys"));
     }
@@ -151,7 +158,9 @@ class OnlineRestoreTest extends ClusterFixture {
         JobInfo fingerprint = restored.call(new JobCalls.StartFingerprint(restored.newRequestId(), NEWEST));
         ScheduleOptions continuous = ScheduleOptions.DEFAULTS.with(
                 Json.MAPPER.createObjectNode().put("full", "0 0 29 2 *").put("continuous", true));
-        assertThat(restored.call(new ScheduleCalls.AddSchedule(1, URI, true, continuous)).borrowed()).isNotNull();
+        assertThat(restored.call(new ScheduleCalls.AddSchedule(1, URI, true, continuous))
+                        .borrowed())
+                .isNotNull();
         restored.call(new RecoveryCalls.DeclareSuccessor(false));
         pass(15);
 
@@ -176,11 +185,16 @@ class OnlineRestoreTest extends ClusterFixture {
         pass(30);
 
         assertThat(restored.show(job).state()).isEqualTo(JobState.RUNNING);
-        assertThat(restored.status().warnings()).anyMatch(warning -> warning.contains("stay closed") && warning.contains(file));
+        assertThat(restored.status().warnings())
+                .anyMatch(warning -> warning.contains("stay closed") && warning.contains(file));
         beginOutage();
         assertNotLoaded(() -> restored.client.get(key(100)));
-        List<Version> others = saved.stream().filter(row -> !fileWith(full, row.key()).equals(file)).toList();
-        assertThat(others).isNotEmpty().allMatch(row -> Arrays.equals(get(row.key()).value(), row.value()));
+        List<Version> others = saved.stream()
+                .filter(row -> !fileWith(full, row.key()).equals(file))
+                .toList();
+        assertThat(others)
+                .isNotEmpty()
+                .allMatch(row -> Arrays.equals(get(row.key()).value(), row.value()));
 
         endOutage();
         destination.files().put(file, content);
@@ -190,7 +204,8 @@ class OnlineRestoreTest extends ClusterFixture {
 
     @Test
     void itGoesRoundADamagedFileIfAnotherChainHasTheSameState() {
-        JobInfo second = cluster.completed(cluster.call(new JobCalls.CreateBackup(cluster.newRequestId(), URI, null, false, archive.chain(null).asOf(), false)));
+        JobInfo second = cluster.completed(cluster.call(new JobCalls.CreateBackup(
+                cluster.newRequestId(), URI, null, false, archive.chain(null).asOf(), false)));
         JobInfo job = servePaused();
         destination.files().keySet().removeIf(name -> name.contains(second.id() + "/") && name.endsWith(".data"));
 
@@ -203,9 +218,11 @@ class OnlineRestoreTest extends ClusterFixture {
     @Test
     void aLateCallOfARestoreThatWasGivenUpBringsNoKeysOfItsTime() {
         servePaused();
-        Work.Load earlier = new Work.Load(FenceToken.UNLOADED, Location.parse(URI, null), List.of(full.id()), full.asOf(), null);
+        Work.Load earlier =
+                new Work.Load(FenceToken.UNLOADED, Location.parse(URI, null), List.of(full.id()), full.asOf(), null);
         for (TestNode node : restored.nodes) {
-            restored.await(() -> restored.client.call(node.address(), new PieceLoader.OpenBackups(earlier), Duration.ofSeconds(5)));
+            restored.await(() ->
+                    restored.client.call(node.address(), new PieceLoader.OpenBackups(earlier), Duration.ofSeconds(5)));
         }
 
         assertThat(get(key(KEYS - 1)).value()).isEqualTo(valueOf(key(KEYS - 1)));
@@ -220,7 +237,8 @@ class OnlineRestoreTest extends ClusterFixture {
         restored.nodes.forEach(node -> node.hang("piece"));
         AsyncClient patient = restored.newClient(options -> options.withTimeout(Duration.ofMinutes(2)));
 
-        restored.await(() -> Futures.all(IntStream.range(0, 50).mapToObj(_ -> patient.get(key(KEYS - 1))).toList()));
+        restored.await(() -> Futures.all(
+                IntStream.range(0, 50).mapToObj(_ -> patient.get(key(KEYS - 1))).toList()));
 
         assertThat(restored.show(job).progress()).isLessThan(0.5);
     }
@@ -315,7 +333,11 @@ class OnlineRestoreTest extends ClusterFixture {
     }
 
     private byte[] valueOf(Key key) {
-        return saved.stream().filter(row -> row.key().equals(key)).findFirst().orElseThrow().value();
+        return saved.stream()
+                .filter(row -> row.key().equals(key))
+                .findFirst()
+                .orElseThrow()
+                .value();
     }
 
     private static Write putIfAbsent(Key key) {
@@ -326,7 +348,9 @@ class OnlineRestoreTest extends ClusterFixture {
         MemoryDestination files = destination.withoutFaults();
         DataFiles reader = new DataFiles(files, new Keyring(null, new CollectionLog(files)));
         Manifest manifest = new Archive(files, null).manifest(backup.id());
-        return new PieceIndex(reader, manifest, new Span(key, key.next())).nextSection().file();
+        return new PieceIndex(reader, manifest, new Span(key, key.next()))
+                .nextSection()
+                .file();
     }
 
     private <T> void assertNotLoaded(Supplier<CompletableFuture<T>> request) {

@@ -79,7 +79,9 @@ final class Inheritance {
                 .forEach(saved -> schedules.adopt(saved, restore.order().collection()));
         // A standby may follow again after the way back, and must then tell what its operator has set from what it was
         // given.
-        return takeSettings(restore.isIrrevocable() ? settingsOf(restore, false) : source.settings(), !restore.order().mode().follows())
+        return takeSettings(
+                        restore.isIrrevocable() ? settingsOf(restore, false) : source.settings(),
+                        !restore.order().mode().follows())
                 .thenCompose(_ -> takeUsers(restore));
     }
 

@@ -1,9 +1,9 @@
 package io.stillframe.backup.jobs;
 
-import io.stillframe.archive.States;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
+import io.stillframe.archive.States;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.backup.api.JobCalls;
@@ -28,11 +28,13 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
     static Archive.State choose(Archive archive, Order order, RestoringCluster cluster) {
         String source = order.collection().cluster();
         States states = order.mode() == RestoreMode.ONLINE ? archive.states().inAHurry() : archive.states();
-        Archive.State state = order.mode() == RestoreMode.FOLLOW ? states.toFollow(source, order.acceptsIncomplete()) : states.toRestore(
-                                order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
-                                source,
-                                Renaming.orNone(order.renaming()).sourceOf(order.span()),
-                                order.acceptsIncomplete());
+        Archive.State state = order.mode() == RestoreMode.FOLLOW
+                ? states.toFollow(source, order.acceptsIncomplete())
+                : states.toRestore(
+                        order.asOf() == JobCalls.NEWEST ? null : order.asOf(),
+                        source,
+                        Renaming.orNone(order.renaming()).sourceOf(order.span()),
+                        order.acceptsIncomplete());
         cluster.requireMeant(state.chain(), order, archive);
         if (order.asOf() == JobCalls.NEWEST) {
             archive.requireNoneLost(

@@ -146,14 +146,16 @@ final class LoadWorker implements Worker {
 
     private <T> void then(CompletableFuture<T> step, String what, Consumer<T> next, Consumer<Throwable> onFailure) {
         stalls.watch(step, "the wait for " + what)
-                .handleAsync((value, failure) -> {
-                    if (failure != null) {
-                        onFailure.accept(failure);
-                    } else if (!assignment.isStopped()) {
-                        next.accept(value);
-                    }
-                    return true;
-                }, loop)
+                .handleAsync(
+                        (value, failure) -> {
+                            if (failure != null) {
+                                onFailure.accept(failure);
+                            } else if (!assignment.isStopped()) {
+                                next.accept(value);
+                            }
+                            return true;
+                        },
+                        loop)
                 .exceptionally(defect -> {
                     // Otherwise its lane would stand still, with nothing to show for it.
                     assignment.fail(Trouble.of(defect));

@@ -1,6 +1,7 @@
 package io.stillframe.backup.restore;
 
 import static java.util.Objects.requireNonNull;
+
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.ReadAheadShares;
@@ -266,14 +267,15 @@ public final class PieceLoader implements KeyDemand.Source {
         keys.put(wanted.key(), wanted.loaded());
         loop.schedule(REST_AFTER_FAILURE, () -> {
             keys.remove(wanted.key(), wanted.loaded());
-            pieces.values().remove(wanted.loaded());
+            pieces.values().removeIf(CompletableFuture::isCompletedExceptionally);
         });
     }
 
     private CompletableFuture<Opened> confirmedSource() {
         return confirmed
                 ? source()
-                : review().thenCompose(_ -> confirmed ? source() : Futures.failed(ErrorCode.UNAVAILABLE, "no online restore is on record"));
+                : review().thenCompose(_ ->
+                        confirmed ? source() : Futures.failed(ErrorCode.UNAVAILABLE, "no online restore is on record"));
     }
 
     private CompletableFuture<Opened> source() {
@@ -319,7 +321,11 @@ public final class PieceLoader implements KeyDemand.Source {
         return cluster.callLeader(new FindOnlineRestore()).thenAccept(this::onFound);
     }
 
-    private void onFound(OnlineRestore found) { if (found.load() != null) { use(found.load()); confirmed = true; }
+    private void onFound(OnlineRestore found) {
+        if (found.load() != null) {
+            use(found.load());
+            confirmed = true;
+        }
         if (found.hasEnded() && loading == 0 && ticking != null) {
             ticking.cancel();
             ticking = null;
@@ -332,7 +338,9 @@ public final class PieceLoader implements KeyDemand.Source {
         if (load != null && archive != null) {
             archives.close(load.location(), archive);
         }
-        load = null; confirmed = false; archive = null;
+        load = null;
+        confirmed = false;
+        archive = null;
         source = null;
     }
 }

@@ -30,7 +30,7 @@ final class FeedConsumer {
     private final AsyncClient client;
     private final Span span;
     private final int limit;
- private final long grainNanos;
+    private final long grainNanos;
     private final List<FeedRecord> feeds = new ArrayList<>();
     private @Nullable String cursor;
     private long givenBytes;
@@ -38,7 +38,7 @@ final class FeedConsumer {
     private boolean stopped;
 
     private FeedConsumer(World world, String name, Span span, long grainNanos) {
- this.grainNanos = grainNanos;
+        this.grainNanos = grainNanos;
         this.world = world;
         this.simulator = world.simulator();
 
@@ -62,7 +62,9 @@ final class FeedConsumer {
             return List.of();
         }
         Span some = world.keys().randomSpan(world.simulator().random());
-        return List.of(new FeedConsumer(world, "consumer1", Span.ALL, grainNanos), new FeedConsumer(world, "consumer2", some, grainNanos));
+        return List.of(
+                new FeedConsumer(world, "consumer1", Span.ALL, grainNanos),
+                new FeedConsumer(world, "consumer2", some, grainNanos));
     }
 
     /**
@@ -100,7 +102,7 @@ final class FeedConsumer {
             if (failure == null) {
                 cursor = null;
                 long backNanos = simulator.between(Duration.ofMillis(5), Duration.ofSeconds(1));
- feeds.add(new FeedRecord(span, now - backNanos / grainNanos * grainNanos));
+                feeds.add(new FeedRecord(span, now - backNanos / grainNanos * grainNanos));
             }
             later(failure == null ? this::read : this::begin);
         });
