@@ -8,11 +8,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs many seeds on several threads, for {@code bench/simulate}. */
 public final class Campaign {
-    private static final long PROGRESS_SEEDS = 10_000;
     private static final int FAILURES_LISTED_MAX = 20;
 
     private final Scenario scenario;
@@ -40,7 +41,9 @@ public final class Campaign {
     }
 
     private boolean run(int threads) {
-        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+        try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+                ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            timer.scheduleAtFixedRate(this::printProgress, 1, 1, TimeUnit.MINUTES);
             for (int i = 0; i < threads; i++) {
                 pool.execute(this::runSeeds);
             }
@@ -56,11 +59,12 @@ public final class Campaign {
         return passed.get() == count;
     }
 
+    private void printProgress() {
+        System.out.printf("So far %d have passed, and %d have failed%n", passed.get(), failed.size());
+    }
+
     private void runSeeds() {
         for (long next = started.getAndIncrement(); next < count; next = started.getAndIncrement()) {
-            if (next > 0 && next % PROGRESS_SEEDS == 0) {
-                System.out.printf("%d seeds started%n", next);
-            }
             runSeed(first + next);
         }
         cpuNanos.addAndGet(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
