@@ -29,6 +29,9 @@ public enum Feature {
 
     LEAD_ZONES(Release.V0_8_0, "placement.lead-zones"),
 
+    /** A node of 0.7.1 would split by the old default. */
+    GROWING_RANGES(Release.V0_8_0, "range.auto-size"),
+
     DRILLS(Release.V0_8_0, "a drill of a sample, or on a schedule"),
 
     REJOINING(Release.V0_8_0, "making a former source a standby without a copy"),

@@ -72,8 +72,16 @@ public final class Setting<T> {
             duration("1s"),
             "Most that cluster time jumps, unasked, to wall clocks that its own ticks contradict");
 
-    public static final Setting<Long> RANGE_MAX_SIZE =
-            define("range.max-size", "512MiB", size("64KiB", "64GiB"), "A larger range splits");
+    public static final Setting<Long> RANGE_MAX_SIZE = define(
+            "range.max-size",
+            "512MiB",
+            size("64KiB", "64GiB"),
+            "A larger range splits. Unless it is set, it follows range.auto-size");
+    public static final Setting<Long> RANGE_AUTO_SIZE = define(
+            "range.auto-size",
+            "512MiB",
+            size("512MiB", "64GiB"),
+            "What range.max-size is unless it is set. The cluster raises this as its data grows");
     public static final Setting<Integer> RANGE_MAX_LOAD = define(
             "range.max-load",
             "2000",

@@ -47,7 +47,14 @@ public record Settings(
     }
 
     public String text(Setting<?> setting) {
+        if (setting == Setting.RANGE_MAX_SIZE && !isSet(setting)) {
+            return text(Setting.RANGE_AUTO_SIZE);
+        }
         return changed.getOrDefault(setting.name(), setting.defaultText());
+    }
+
+    public boolean isSet(Setting<?> setting) {
+        return changed.containsKey(setting.name());
     }
 
     /** Refuses an unknown name or a bad value. */

@@ -2,6 +2,7 @@ package io.stillframe.meta.leader;
 
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaTable;
@@ -10,6 +11,7 @@ import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
+import io.stillframe.meta.placement.RangeSizes;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Locate;
@@ -98,6 +100,7 @@ public final class Leader {
         nodeCommands = new NodeCommands(catalog.directory(), members, fitness, this::settings);
         rangeCommands = new RangeCommands(loop, catalog.directory(), members, operations, placer);
         repeat(Placer.IDLE_PAUSE, placer::tick);
+        repeat(Fitness.REVIEW_PERIOD, () -> growRanges(cluster));
         publishedNodes = new Nodes(nodes(), members.live());
         repeat(PUBLISH_PERIOD, () -> publishedNodes = new Nodes(nodes(), members.live()));
         jobsLoop = jobCluster.loop();
@@ -190,6 +193,13 @@ public final class Leader {
         return Futures.codeOf(failure) == ErrorCode.NOT_HERE
                 ? new StillframeException(ErrorCode.UNAVAILABLE, Futures.messageOf(failure))
                 : failure;
+    }
+
+    private void growRanges(Cluster cluster) {
+        Settings grown = RangeSizes.grownFor(catalog.directory().bytes(), settings);
+        if (grown.version() != settings.version() && cluster.has(Feature.GROWING_RANGES)) {
+            change(grown);
+        }
     }
 
     public CompletableFuture<Void> change(Settings next) {

@@ -290,6 +290,9 @@ public final class LeaderCalls {
     }
 
     private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
+        if (Setting.named(call.name()) == Setting.RANGE_AUTO_SIZE && !cluster.has(Feature.GROWING_RANGES)) {
+            throw Feature.GROWING_RANGES.refusal();
+        }
         if (Setting.named(call.name()) == Setting.LEAD_ZONES) {
             if (!cluster.has(Feature.LEAD_ZONES)) {
                 throw Feature.LEAD_ZONES.refusal();

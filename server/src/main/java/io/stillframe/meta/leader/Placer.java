@@ -9,6 +9,7 @@ import io.stillframe.meta.placement.Move;
 import io.stillframe.meta.placement.Planner;
 import io.stillframe.meta.placement.PlanningRound;
 import io.stillframe.meta.placement.Policy;
+import io.stillframe.meta.placement.RangeSizes;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;
@@ -175,6 +176,7 @@ final class Placer {
         Policy policy = new Policy(
                 now.get(Setting.REPLICATION_FACTOR),
                 now.get(Setting.RANGE_MAX_SIZE),
+                RangeSizes.mergedBelow(now),
                 now.get(Setting.RANGE_MERGE_AFTER),
                 now.get(Setting.BALANCE) && balanceHolds == 0);
         PlanningRound round =

@@ -31,6 +31,8 @@ public final class Directory {
     private final SortedSet<Key> gaps = new TreeSet<>();
     private final Map<List<Integer>, VoterSet> voterSets = new LinkedHashMap<>();
 
+    private long bytes;
+
     /** The ranges of keys that have these voters all share the one list. */
     record VoterSet(List<Integer> voters, int ranges) {}
 
@@ -90,6 +92,11 @@ public final class Directory {
     /** How many ranges hold keys. */
     public int size() {
         return byKey.size();
+    }
+
+    /** Of the ranges that have been measured, with their history. */
+    public long bytes() {
+        return bytes;
     }
 
     /** A live view of the key's range and all later ones. */
@@ -177,6 +184,7 @@ public final class Directory {
             byKey.replace(next);
         }
         byId.put(next.id(), next);
+        bytes += next.figures().bytes() - known.figures().bytes();
         for (int node : next.range().members()) {
             holdings(node).countLoad(node, known, -1);
             holdings(node).countLoad(node, next, 1);
@@ -193,6 +201,7 @@ public final class Directory {
             }
         }
         byId.put(state.id(), state);
+        bytes += state.figures().bytes();
         state.range().members().forEach(node -> holdings(node).add(node, state));
         if (state.range().holdsKeys()) {
             countVoters(state, 1);
@@ -222,6 +231,7 @@ public final class Directory {
     private void forget(long rangeId) {
         DirectoryEntry old = byId.remove(rangeId);
         if (old != null) {
+            bytes -= old.figures().bytes();
             old.range().members().forEach(node -> holdings(node).remove(node, old));
         }
         if (old != null && old.range().holdsKeys()) {

@@ -21,7 +21,7 @@ class DamagedReplicaTest {
                 .toList();
         Topology topology =
                 new Topology(nodes, range -> NodeTally.without(range.voters(), List.of(DAMAGED)), _ -> false);
-        Policy policy = new Policy(3, 1 << 20, Duration.ofHours(1), true);
+        Policy policy = new Policy(3, 1 << 20, 1 << 17, Duration.ofHours(1), true);
 
         Move move = new Planner(cluster.directory)
                 .round(topology, policy, 0)

@@ -77,7 +77,7 @@ final class ModelCluster {
         int moves = 0;
         List<DirectoryEntry> all = ranges();
         for (int first = 0; first < all.size(); first += 500) {
-            Policy policy = new Policy(3, 1 << 20, Duration.ofHours(1), true);
+            Policy policy = new Policy(3, 1 << 20, 1 << 17, Duration.ofHours(1), true);
             PlanningRound round = planner.round(new Topology(List.copyOf(nodes.values())), policy, 0);
             for (DirectoryEntry state : all.subList(first, Math.min(all.size(), first + 500))) {
                 Move move = round.plan(state, false);

@@ -107,7 +107,7 @@ class SpreadTest {
 
         private int pass() {
             Topology topology = new Topology(nodes.stream().map(this::node).toList());
-            PlanningRound round = planner.round(topology, new Policy(factor, 1 << 20, Duration.ZERO, true), 0);
+            PlanningRound round = planner.round(topology, new Policy(factor, 1 << 20, 1 << 17, Duration.ZERO, true), 0);
             int moves = 0;
             for (DirectoryEntry listed : ranges()) {
                 DirectoryEntry state = directory.get(listed.id());
