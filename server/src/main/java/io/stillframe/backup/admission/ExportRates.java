@@ -22,6 +22,12 @@ final class ExportRates {
     /** The least rate makes up for versions that are scanned and not saved, but garbage must not lift it far. */
     private static final int SCANNED_PER_SAVED_MAX = 6;
 
+    /**
+     * A range's seal, page and second opinion cost about as much as saving this many bytes. Unless a small one counts as that, an
+     * export of thousands runs as fast as the cores allow, whatever requests suffer.
+     */
+    private static final long BYTES_PER_RANGE_MIN = 128 << 10;
+
     private static final double LEARNING_WEIGHT_OF_YIELD = 0.2;
 
     /** What holds a page back. */
@@ -115,12 +121,21 @@ final class ExportRates {
     void settle(Advance advance, long scannedBytes, long savedBytes) {
         OfJob rates = of(advance.job());
         long countedBytes = Math.max(savedBytes, Math.ceilDiv(scannedBytes, SCANNED_PER_SAVED_MAX));
-        charge(rates, scannedBytes - advance.scannedBytes(), countedBytes - advance.savedBytes());
-        usualBytesInPeriod += rates.flow() == usual.flow() ? countedBytes : 0;
+        long paidBytes =
+                endsRangeEarly(advance, scannedBytes) ? Math.max(countedBytes, BYTES_PER_RANGE_MIN) : countedBytes;
+        charge(rates, scannedBytes - advance.scannedBytes(), paidBytes - advance.savedBytes());
+        usualBytesInPeriod += rates.flow() == usual.flow() ? paidBytes : 0;
         if (scannedBytes > 0) {
             double lately = Math.min(1, (double) countedBytes / scannedBytes);
             savedPerScanned += LEARNING_WEIGHT_OF_YIELD * (lately - savedPerScanned);
         }
+    }
+
+    /** A round and a job with a deadline are exempt, since they are judged by when they end. */
+    private boolean endsRangeEarly(Advance advance, long scannedBytes) {
+        return scannedBytes < advance.scannedBytes() / 2
+                && !RoundNumbers.isRound(advance.job())
+                && !hasDeadline(advance.job());
     }
 
     void payForRepeat(long job, long bytes) {

@@ -31,6 +31,9 @@ public final class ChangeSurvey {
     /** The ranges of a node that takes longer count as changed, which costs more but is as exact. */
     private static final Duration TIMEOUT = Duration.ofMillis(500);
 
+    /** A node goes through its leases in slices, between requests. To export them all would take ten times as long as this. */
+    private static final Duration TIMEOUT_PER_LEASE = Duration.ofNanos(100_000);
+
     record FindChanges(long from, long to) implements Call<Changed> {}
 
     record Changed(List<Span> spans, long leaseSum) {}
@@ -104,7 +107,9 @@ public final class ChangeSurvey {
     private static <R> CompletableFuture<List<R>> askAll(Term term, Call<R> call, R forSilence) {
         return Futures.all(term.leader().nodes().stream()
                 .filter(NodeStatus::live)
-                .map(node -> term.cluster().call(node.id(), call, TIMEOUT).exceptionally(_ -> forSilence))
+                .map(node -> term.cluster()
+                        .call(node.id(), call, TIMEOUT.plus(TIMEOUT_PER_LEASE.multipliedBy(node.leases())))
+                        .exceptionally(_ -> forSilence))
                 .toList());
     }
 

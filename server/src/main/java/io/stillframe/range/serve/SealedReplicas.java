@@ -66,6 +66,15 @@ public final class SealedReplicas implements SealedData {
 
     @Override
     public CompletableFuture<Span> awaitSealed(Key key, Span wanted, long timestamp) {
+        // Most were asked for ahead. An export of many small ranges would otherwise wait for the node's loop at each.
+        Replica replica = replicas.floor(key);
+        ReplicaView view = replica == null ? null : replica.view();
+        if (view != null
+                && view.appliedAt() > 0
+                && view.shape().span().contains(key)
+                && view.isSealed(wanted, timestamp)) {
+            return CompletableFuture.completedFuture(view.shape().span());
+        }
         Sealing sealing = new Sealing(key, wanted, timestamp);
         node.loop().execute(sealing::begin);
         return sealing.result;

@@ -63,12 +63,13 @@ class AdmissionTest {
         }
 
         int savedPercent = 100;
+        int rangeBytes = Integer.MAX_VALUE;
         long scannedBytes;
         int lastLimit;
 
         @Override
         public Page read(Cursor cursor, Key end, Selection selection, PageLimits limits) {
-            lastLimit = limits.scannedBytes();
+            lastLimit = Math.min(rangeBytes, limits.scannedBytes());
             int versions = (lastLimit + 100) / 100 * savedPercent / VALUE.length;
             List<Pack> packs = Collections.nCopies(versions, Pack.of(new Version(Key.EMPTY, 1, VALUE)));
             if (limits.drain() != null) {
@@ -324,6 +325,14 @@ class AdmissionTest {
         startAdaptiveExport(_ -> 20 * MILLISECOND);
 
         assertThat(scannedInASecond()).isBetween(least * 9 / 10, least * 11 / 10);
+    }
+
+    @Test
+    void theAdaptiveThrottleAlsoSlowsAnExportOfTinyRanges() {
+        data.rangeBytes = 400;
+        startAdaptiveExport(_ -> 20 * MILLISECOND);
+
+        assertThat(scannedInASecond() / 500).as("ranges a second").isBetween(200L, 350L);
     }
 
     @Test
