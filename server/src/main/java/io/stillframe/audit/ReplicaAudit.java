@@ -209,7 +209,7 @@ public final class ReplicaAudit implements AutoCloseable {
     private CompletableFuture<Long> walkOn() {
         next = wanted == null ? next : wanted;
         wanted = null;
-        Ranges.LeaseTime leases = next == null ? leasesForStart() : ranges.nextLease(next);
+        Ranges.LeaseTime leases = next == null ? ranges.leaseTime() : ranges.nextLease(next);
         Key start = leases.spans().isEmpty() ? null : nextLedKey(leases.spans());
         RangeDescriptor range = start == null ? null : ledRange(start, leases);
         if (start == null || range == null) {
@@ -241,11 +241,6 @@ public final class ReplicaAudit implements AutoCloseable {
                     }
                 })
                 .thenApply(ComparedPage::scannedBytes);
-    }
-
-    private Ranges.LeaseTime leasesForStart() {
-        Ranges.LeaseTime first = ranges.nextLease(Key.EMPTY);
-        return first.spans().isEmpty() ? first : ranges.leaseTime();
     }
 
     private boolean isLed(Key key) {

@@ -34,6 +34,7 @@ final class RangeNews {
     private final NavigableMap<Long, Unled> unled = new TreeMap<>();
     private long latest;
     private long forgotten;
+    private boolean incomplete;
 
     RangeNews(int node, long run) {
         this.node = node;
@@ -42,6 +43,17 @@ final class RangeNews {
 
     static int pageSize(Tuning tuning, int nodes) {
         return Math.clamp(RANGES_IN_FLIGHT / nodes, 1, (int) tuning.valueOf(RANGES_PER_REPORT));
+    }
+
+    /** While more news waits to be listed, nobody is told that it has all. */
+    void setIncomplete(boolean isIncomplete) {
+        // Hearers have been told of one number more than there was, and it must not fall.
+        latest += incomplete && !isIncomplete ? 1 : 0;
+        incomplete = isIncomplete;
+    }
+
+    boolean isIncomplete() {
+        return incomplete;
     }
 
     long latest() {
@@ -81,7 +93,11 @@ final class RangeNews {
                 .map(Unled::rangeId)
                 .toList();
         return new Internal.ReportRanges(
-                node, run, new Internal.Stretch(heardThrough, through, latest, forgotten), changed, givenUp);
+                node,
+                run,
+                new Internal.Stretch(heardThrough, through, incomplete ? latest + 1 : latest, forgotten),
+                changed,
+                givenUp);
     }
 
     private long renumber(long rangeId) {

@@ -25,6 +25,7 @@ final class Reporter {
     private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
 
     private static final int TIMEOUT_PERIODS = 2;
+    private static final int RESTS_PER_LISTING = 6;
 
     /** Listing replicas takes the range loop's time, so a node with many that change hurries less. */
     private static final long REST_NANOS_PER_REPLICA = 40_000;
@@ -131,6 +132,7 @@ final class Reporter {
 
     private void take(ReplicaChanges changes) {
         listed += changes.present().size();
+        rangeNews.setIncomplete(changes.leavesSome());
         gauges.update(changes);
         retirer.update(changes);
     }
@@ -153,6 +155,12 @@ final class Reporter {
         restNanos = Math.min(
                 ReportPeriod.LEAST_NANOS,
                 Math.max(listed * REST_NANOS_PER_REPLICA, config.roster().size() * REST_NANOS_PER_NODE));
+        if (rangeNews.isIncomplete()) {
+            // A listing that was slow has waited behind requests or elections, and the rest is less urgent than those.
+            long tookNanos = config.loop().nanoTime() - lastReportNanos;
+            restNanos = Math.clamp(RESTS_PER_LISTING * tookNanos, restNanos, ReportPeriod.LEAST_NANOS);
+            hurry();
+        }
         gauges.endListing();
         return send().thenAccept(news -> retirer.check(news.expectedReplicas()));
     }

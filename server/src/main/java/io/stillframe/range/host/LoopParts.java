@@ -160,7 +160,7 @@ final class LoopParts implements Replica.Events {
             health.watchLog(own.scheduler());
             health.watchWriter(applier.writerBusy);
         }
-        leaseShedder = new LeaseShedder(node, liveness, health);
+        leaseShedder = new LeaseShedder(node, liveness, health, shared.services.sets());
 
         comparisons = new Comparisons(services, new Quarantine(services, writer, flusher, shared.damage, leaseShedder));
         copySender = new CopySender(

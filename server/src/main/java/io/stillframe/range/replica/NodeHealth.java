@@ -6,11 +6,8 @@ import io.stillframe.range.peer.Liveness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 
 /** Whether this node is fit to lead, and what its replicas do when a peer comes or goes. */
 public final class NodeHealth implements Liveness.Listener {
@@ -23,8 +20,6 @@ public final class NodeHealth implements Liveness.Listener {
     private final PeerSweep sweep;
     private final List<Stopwatch> syncs = new ArrayList<>();
     private final List<Stopwatch> writers = new ArrayList<>();
-    /** Range loops change it. */
-    private final NavigableSet<Long> led = new ConcurrentSkipListSet<>();
 
     private Set<Integer> namedPeers = new HashSet<>();
     private boolean refusesLeases;
@@ -62,27 +57,6 @@ public final class NodeHealth implements Liveness.Listener {
         return liveness.seemsAlive(node)
                 && !liveness.refusesLeases(node)
                 && liveness.reluctanceOf(node).compareTo(reluctance) < 0;
-    }
-
-    void setLeading(long rangeId, boolean leading) {
-        if (leading) {
-            led.add(rangeId);
-        } else {
-            led.remove(rangeId);
-        }
-    }
-
-    /** Up to so many of the replicas that lead, in the order of their ids. Those that follow cost nothing here. */
-    public List<Replica> leadersFrom(long rangeId, int limit) {
-        List<Replica> found = new ArrayList<>();
-        for (Iterator<Long> ids = led.tailSet(rangeId).iterator(); found.size() < limit && ids.hasNext(); ) {
-            Replica replica = replicas.get(ids.next());
-            if (replica != null) {
-                found.add(replica);
-            }
-        }
-        replicas.countVisits(found.size());
-        return found;
     }
 
     /** Replicas have named these as members since the last call. */

@@ -64,11 +64,11 @@ public final class ReplicaLoad {
             return 0;
         }
         long bits = isLeading(replica, leadership) ? 1 : 0;
-        for (List<Integer> members :
-                List.of(replica.descriptor().voters(), replica.descriptor().learners())) {
-            for (int member : members) {
-                bits = 2 * bits + (leadership.isCaughtUp(member) ? 0 : 1);
-            }
+        for (int voter : replica.descriptor().voters()) {
+            bits = 2 * bits + (leadership.isCaughtUp(voter) ? 0 : 1);
+        }
+        for (int learner : replica.descriptor().learners()) {
+            bits = 2 * bits + (leadership.isCaughtUp(learner) ? 0 : 1);
         }
         return bits;
     }

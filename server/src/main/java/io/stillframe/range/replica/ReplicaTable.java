@@ -14,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +38,14 @@ public final class ReplicaTable {
     public Collection<Replica> all() {
         countVisits(byId.size());
         return byId.values();
+    }
+
+    /**
+     * The one walk of a serving node that cannot go in slices, and is not counted: the proof for a new timeline rests on how all
+     * replicas stand at one moment.
+     */
+    public List<Replica> atOneMoment() {
+        return snapshot();
     }
 
     /** The present replicas in key order, and last the metadata group's. It copies nothing, and never changes. */
@@ -66,24 +73,6 @@ public final class ReplicaTable {
         int first = Math.clamp((at >= 0 ? at : -at - 2) - count / 2, 0, table.replicas().length - count);
         countVisits(count);
         return Arrays.asList(table.replicas()).subList(first, first + count);
-    }
-
-    /** Any thread. The first that passes the test, in key order from the one that serves or follows the key, and on from the first key. */
-    public @Nullable Replica next(Key key, Predicate<Replica> test) {
-        ByKey table = byKey;
-        int at = Arrays.binarySearch(table.starts(), key);
-        int first = at >= 0 ? at : -at - 1;
-        if (at < -1 && table.replicas()[first - 1].view().served().contains(key)) {
-            first--;
-        }
-        for (int i = 0; i < table.replicas().length; i++) {
-            Replica replica = table.replicas()[(first + i) % table.replicas().length];
-            countVisits(1);
-            if (test.test(replica)) {
-                return replica;
-            }
-        }
-        return null;
     }
 
     /** Any thread. For a walk, which counts its own visits. */

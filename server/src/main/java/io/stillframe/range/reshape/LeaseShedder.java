@@ -1,6 +1,7 @@
 package io.stillframe.range.reshape;
 
 import io.stillframe.environment.Knob;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.raft.Leadership;
 import io.stillframe.range.health.Reluctance;
@@ -9,6 +10,7 @@ import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.NodeHealth;
 import io.stillframe.range.replica.Replica;
+import io.stillframe.range.replica.ReplicaSets;
 import io.stillframe.range.replica.ReplicaWalk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,18 +44,20 @@ public final class LeaseShedder {
 
     private final Liveness liveness;
     private final NodeHealth health;
+    private final ReplicaSets sets;
     private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
     private IntPredicate hasFullDisk = _ -> false;
     private long refusingSinceNanos;
     private long reluctantSinceNanos;
     private boolean tooSlowToHandOver;
 
-    /** The range at which the next tick goes on, and whether this lap of the leaders has met a handover. */
-    private long nextRangeId = Long.MIN_VALUE;
+    /** The key at which the next tick goes on, and whether this lap of the leaders has met a handover. */
+    private Key nextKey = Key.EMPTY;
 
     private boolean lapHasHandovers;
 
-    public LeaseShedder(LocalNode node, Liveness liveness, NodeHealth health) {
+    public LeaseShedder(LocalNode node, Liveness liveness, NodeHealth health, ReplicaSets sets) {
+        this.sets = sets;
         this.node = node;
 
         this.liveness = liveness;
@@ -63,7 +67,7 @@ public final class LeaseShedder {
     public void setRefusing(boolean refuse, CompletableFuture<Void> done) {
         health.setRefusesLeases(refuse);
         refusingSinceNanos = node.loop().nanoTime();
-        nextRangeId = Long.MIN_VALUE;
+        nextKey = Key.EMPTY;
         lapHasHandovers = false;
         waiting.add(done);
         node.loop().schedule(PATIENCE, () -> done.complete(null));
@@ -110,13 +114,16 @@ public final class LeaseShedder {
      */
     private boolean visitLeaders(BiPredicate<Replica, Leadership> isHandingOver) {
         int limit = ReplicaWalk.sliceSize(node);
-        List<Replica> slice = health.leadersFrom(nextRangeId, limit + 1);
+        List<Replica> slice = sets.leadersFrom(nextKey, limit + 1);
+        Replica meta = sets.metaLeader();
+        Leadership ofMeta = meta == null ? null : meta.raft.leadership();
+        lapHasHandovers |= meta != null && ofMeta != null && isHandingOver.test(meta, ofMeta);
         int underWay = 0;
         for (int i = 0; i < slice.size(); i++) {
             Replica replica = slice.get(i);
             if (i == limit || underWay >= node.valueOf(HANDOVERS_PER_TICK)) {
                 // At the limit of handovers it comes back to the same ones, so that no more begin until they end.
-                nextRangeId = underWay < node.valueOf(HANDOVERS_PER_TICK) ? replica.id : nextRangeId;
+                nextKey = underWay < node.valueOf(HANDOVERS_PER_TICK) ? replica.start : nextKey;
                 return false;
             }
             Leadership leadership = replica.raft.leadership();
@@ -126,7 +133,7 @@ public final class LeaseShedder {
             }
         }
         boolean clean = !lapHasHandovers;
-        nextRangeId = Long.MIN_VALUE;
+        nextKey = Key.EMPTY;
         lapHasHandovers = false;
         return clean;
     }

@@ -1,7 +1,9 @@
 package io.stillframe.range.serve;
 
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.raft.Leadership;
+import io.stillframe.raft.Membership;
 import io.stillframe.range.TimelinePort;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClockMemo;
@@ -14,7 +16,9 @@ import io.stillframe.range.peer.TimeExchange;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaWalk;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -82,7 +86,7 @@ public final class LocalTimelines implements TimelinePort {
 
     @Override
     public CompletableFuture<Leases> leases() {
-        return CompletableFuture.supplyAsync(this::leasesNow, node.loop());
+        return CompletableFuture.supplyAsync(() -> leasesAmong(replicas.inKeyOrder()), node.loop());
     }
 
     @Override
@@ -139,7 +143,8 @@ public final class LocalTimelines implements TimelinePort {
         timeExchange.tick();
         noteStanding();
         if (!clock.isInCompany(ClusterClock.COMPANY_LASTS.minus(LEASE_LENGTH).toNanos())) {
-            Leases own = leasesNow();
+            // Any leases without a hub are proof enough. If these few have one, the node asks around.
+            Leases own = leasesAmong(replicas.around(Key.EMPTY, ReplicaWalk.sliceSize(node)));
             if (!own.spans().isEmpty() && own.hubs().isEmpty()) {
                 clock.noteCompany(own.steadyNanos());
             }
@@ -151,11 +156,11 @@ public final class LocalTimelines implements TimelinePort {
         clock.setNeedsCompany(standing.binding().stream().anyMatch(Charter::needsCompany));
     }
 
-    private Leases leasesNow() {
+    private Leases leasesAmong(List<Replica> some) {
         long nowNanos = node.environment().steadyNanos();
         List<Span> spans = new ArrayList<>();
         List<Integer> hubs = List.of();
-        for (Replica replica : replicas.inKeyOrder()) {
+        for (Replica replica : some) {
             Leadership leadership = replica.raft.leadership();
             if (leadership != null && covers(replica, List.of())) {
                 List<Integer> needed =
@@ -197,17 +202,25 @@ public final class LocalTimelines implements TimelinePort {
         long highest = Math.max(timelines.reached(), replicas.replay.lastUnbornTimestamp());
         List<Span> covered = new ArrayList<>();
         Set<Integer> fellows = new TreeSet<>();
-        for (Replica replica : replicas.all()) {
+        // Thousands of ranges have the same members, so each set of those is looked into once.
+        Set<Membership> memberships = new LinkedHashSet<>();
+        replicas.replay.unbornMemberships().forEach(memberships::add);
+        Set<List<Integer>> settledVoters = new LinkedHashSet<>();
+        for (Replica replica : replicas.atOneMoment()) {
             highest = Math.max(highest, replica.log.lastTimestamp());
-            fellows.addAll(replica.descriptor().members());
-            fellows.addAll(replica.raft.members().all());
-        }
-        replicas.replay.unbornMemberships().forEach(members -> fellows.addAll(members.all()));
-        for (Replica replica : silent.isEmpty() ? List.<Replica>of() : replicas.inKeyOrder()) {
-            if (covers(replica, silent)) {
+            Membership logged = replica.raft.members();
+            Membership applied = replica.shape().membership();
+            memberships.add(logged);
+            memberships.add(applied);
+            // Voters do not count once the log has replaced them, since that may have been applied before a restart.
+            if (applied.voters().equals(logged.voters())) {
+                settledVoters.add(applied.voters());
+            }
+            if (!silent.isEmpty() && replica.descriptor().holdsKeys() && covers(replica, silent)) {
                 Span.append(covered, replica.view().served());
             }
         }
+        memberships.forEach(members -> fellows.addAll(members.all()));
         return new Survey(
                 timelines.standing(),
                 node.environment().wallNanos(),
@@ -219,19 +232,14 @@ public final class LocalTimelines implements TimelinePort {
                 node.environment().isWallClockSynchronised(),
                 List.copyOf(fellows),
                 timeExchange.partners(),
-                silent.isEmpty() ? List.of() : sharedVoters());
+                silent.isEmpty() ? List.of() : sharedVoters(settledVoters));
     }
 
-    /** Voters do not count once the log has replaced them, since that may have been applied before a restart. */
-    private List<List<Integer>> sharedVoters() {
+    private List<List<Integer>> sharedVoters(Set<List<Integer>> settledVoters) {
         List<Integer> members = timelines.standing().binding().stream()
                 .flatMap(charter -> charter.members().stream())
                 .toList();
-        return replicas.all().stream()
-                .filter(replica -> replica.descriptor()
-                        .voters()
-                        .equals(replica.raft.members().voters()))
-                .map(replica -> replica.descriptor().voters())
+        return settledVoters.stream()
                 .filter(voters -> voters.size() > 1 && voters.contains(node.id()) && !isMinority(members, voters))
                 .map(voters -> voters.stream().sorted().toList())
                 .distinct()
