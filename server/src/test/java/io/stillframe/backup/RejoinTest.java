@@ -17,8 +17,10 @@ import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.meta.UserCalls;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import java.time.Duration;
 import java.util.HashSet;
@@ -191,6 +193,28 @@ class RejoinTest extends FailoverFixture {
         assertThat(cluster.contents()).isEqualTo(third.contents()).hasSize(40);
     }
 
+    /** The keys close a little before the period that backups are told of. */
+    @Test
+    void itForksJustAsARestoreClosesItsKeys() {
+        Key restored = Key.of("old/00000");
+        JobInfo into = cluster.call(new JobCalls.RestoreInto(
+                new JobCalls.StartRestore(99, URI, null, NEWEST, Key.of("key/")), Key.of("old/")));
+        cluster.completed(into);
+        long fork = firstUnreadable(restored, into.startedAt());
+        cluster.completed(
+                cluster.call(new JobCalls.CreateBackup(cluster.newRequestId(), URI, null, true, fork, false)));
+        TestCluster third = anotherCluster("c", 1);
+        promote(third, third.startStandby());
+        takeOver(third);
+        Version lost = put(cluster, key(1));
+
+        RejoinCalls.Rejoining begun = beginRejoin(cluster);
+        assertThat(begun.dropped().forkedAt()).isEqualTo(fork);
+        assertThat(read(cluster, begun)).contains(lost).hasSize(41);
+        promote(cluster, confirm(cluster, begun));
+        assertThat(cluster.contents()).isEqualTo(third.contents()).hasSize(40);
+    }
+
     @Test
     void afterARepairItsOwnHistoryShowsTheDeletesOfKeysThatTheSuccessorHasWritten() {
         pass(5);
@@ -269,6 +293,19 @@ class RejoinTest extends FailoverFixture {
         ScheduleOptions options = new ScheduleOptions(
                 null, "0 0 29 2 *", "0 * * * *", true, false, keep.toNanos(), Pace.USUAL, false, Policy.NONE);
         return new ScheduleCalls.AddSchedule(1, URI, takeOver, options, takeOver);
+    }
+
+    /** To the millisecond. */
+    private long firstUnreadable(Key key, long from) {
+        for (long time = from; ; time += 1_000_000) {
+            long asOf = time;
+            try {
+                cluster.await(() -> cluster.client.getAsOf(key, asOf));
+            } catch (StillframeException refusal) {
+                assertThat(refusal.code()).isEqualTo(ErrorCode.RESTORING);
+                return asOf;
+            }
+        }
     }
 
     private void deleteTheFormerBackups() {

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out how a former source can get its successor's keys: from its own history if that is whole, and otherwise by a comparison. */
-record RejoinPlanner(Term term, Ledger ledger, Inheritance inheritance) {
+record RejoinPlanner(Term term, JobStore store, Ledger ledger, Inheritance inheritance) {
     private static final long MICROSECOND = 1000;
 
     /** Gives the job with its plan, about to fence. An order that has its fork needs no collection, unless it must compare. */
@@ -95,6 +95,7 @@ record RejoinPlanner(Term term, Ledger ledger, Inheritance inheritance) {
         long oldest =
                 forkedAt >= threshold ? forkedAt : Math.min(now, Math.ceilDiv(threshold, MICROSECOND) * MICROSECOND);
         boolean broken = term.cluster().tags().isForeign(forkedAt)
+                || mayBeFencedAt(oldest)
                 || ledger.breaks().all().stream().anyMatch(period -> hidesChangesAfter(oldest, period));
         return broken ? now : oldest;
     }
@@ -103,7 +104,19 @@ record RejoinPlanner(Term term, Ledger ledger, Inheritance inheritance) {
     private boolean hasStateAt(long time) {
         return time >= term.leader().gcThreshold()
                 && !term.cluster().tags().isForeign(time)
+                && !mayBeFencedAt(time)
                 && ledger.breaks().all().stream().noneMatch(period -> period.contains(time));
+    }
+
+    /**
+     * Each range refuses reads from when it raised a load's fence. The ledger's break begins only once all have, and a load that is
+     * given up before then leaves none.
+     */
+    private boolean mayBeFencedAt(long time) {
+        return store.all().stream()
+                .anyMatch(job -> job.plan() instanceof RestorePlan plan
+                        && plan.closure().notBeforeCheck(0) < time
+                        && time < plan.visibleAt().orElse(job.hasEnded() ? 0 : Long.MAX_VALUE));
     }
 
     /** A backup inside a load has none of its rows, although some are stamped earlier. */

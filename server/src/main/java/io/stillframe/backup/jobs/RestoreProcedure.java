@@ -29,7 +29,8 @@ final class RestoreProcedure implements Procedure {
         standbys = new StandbyProcedure(term, store, new Standby(term, times, inheritance), load, fills);
         rollbacks = new RollbackProcedure(planner, load);
         dryRuns = new DryRunProcedure(term, planner, load);
-        rejoins = new RejoinProcedure(new RejoinPlanner(term, ledger, inheritance), load, rollbacks, ledger, schedules);
+        rejoins = new RejoinProcedure(
+                new RejoinPlanner(term, store, ledger, inheritance), load, rollbacks, ledger, schedules);
         online = new OnlineProcedure(term, store, planner, load, ledger, inheritance);
         online.answerNodes();
     }
