@@ -24,6 +24,14 @@ final class Pause {
     /** The probe's range may be down while the others serve. */
     private static final Duration PROBE_PATIENCE = Duration.ofMillis(500);
 
+    /**
+     * Ranges pause and open one by one. Meanwhile a probe can pass where others do not, and each time that all is sent again, the
+     * last ranges take longer. So the next probe waits twice as long each time.
+     */
+    private static final Duration RELAPSE_WITHIN = Duration.ofMillis(500);
+
+    private static final int RELAPSES_MAX = 5;
+
     /** While a switchover is cut off, each of the two clusters may name the other. */
     private static final Duration REBOUND_PAUSE = Duration.ofMillis(250);
 
@@ -69,6 +77,7 @@ final class Pause {
     private boolean hasJustArrived;
     private long endedNanos;
     private boolean hasEnded;
+    private int relapses;
 
     Pause(Dispatcher dispatcher, Owner owner) {
         this.dispatcher = dispatcher;
@@ -103,6 +112,8 @@ final class Pause {
             operation.passOnTo(next);
         } else if (probe == null) {
             knowsSuccessor = false;
+            boolean isRelapse = hasEnded && dispatcher.loop.nanoTime() - endedNanos < RELAPSE_WITHIN.toNanos();
+            relapses = isRelapse ? Math.min(relapses + 1, RELAPSES_MAX) : 0;
             begin(operation.probe());
         }
     }
@@ -110,7 +121,11 @@ final class Pause {
     private void begin(Request request) {
         probe = request;
         owner.onInterruption();
-        ask(request);
+        if (relapses == 0) {
+            ask(request);
+        } else {
+            dispatcher.loop.schedule(PROBE_PERIOD.multipliedBy(1L << (relapses - 1)), () -> ask(request));
+        }
     }
 
     private CompletableFuture<Response> send(Request request) {
@@ -236,6 +251,7 @@ final class Pause {
         long nowNanos = dispatcher.loop.nanoTime();
         endedNanos = nowNanos;
         hasEnded = true;
+        dispatcher.transactionBacklog.excuseUntil(nowNanos + dispatcher.timeout.toNanos() / 2);
         dispatcher.atOnce(() -> dispatcher.outstanding().forEach(operation -> {
             operation.readyNanos = nowNanos;
             if (!operation.isInFlight()) {

@@ -31,11 +31,18 @@ final class TransactionBacklog {
     private int answersInPeriod;
     private long periodStartNanos;
     private long newWorkNanos;
+    private long excusedUntilNanos;
 
     TransactionBacklog(Loop loop, Duration timeout) {
         this.loop = loop;
         waitNanosMax = timeout.toNanos() - timeout.toNanos() / RESERVE_ONE_IN;
         patienceNanos = NodeWindow.patienceNanos(timeout);
+        excusedUntilNanos = loop.nanoTime();
+    }
+
+    /** A cluster that has just opened is slow with all that has waited, and that pace says nothing of its usual one. */
+    void excuseUntil(long nanos) {
+        excusedUntilNanos = nanos;
     }
 
     /** A new transaction must wait for an earlier write. */
@@ -79,6 +86,7 @@ final class TransactionBacklog {
             return quietNanos < waitedNanos - patienceNanos;
         }
         return waitedNanos >= patienceNanos
+                && loop.nanoTime() - excusedUntilNanos >= 0
                 && waitedNanos <= NodeWindow.lastRefusalNanos(patienceNanos)
                 && quietNanos < NodeWindow.SHORT_WAIT_NANOS
                 && unfinished * Collections.min(nanosPerAnswer) > waitNanosMax;

@@ -35,7 +35,7 @@ public final class ClusterFence {
     private static final String KEY = "fence";
 
     /** Clients wait for the last range, and meanwhile the nodes have little else to do. */
-    private static final int RANGES_AT_ONCE = 1024;
+    static final int RANGES_AT_ONCE = 1024;
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
     private static final Duration REPAIR_CHECK_PERIOD = Duration.ofMillis(100);

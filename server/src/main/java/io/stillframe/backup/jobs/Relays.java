@@ -119,7 +119,7 @@ public final class Relays {
                             Span.ALL,
                             term.leader().routes(Span.ALL),
                             span -> after == 0 ? fence.raiseAbove(span, baseline) : fence.raise(span),
-                            term.leader().ended()::isDone))
+                            term.leader().ended()::isDone, ClusterFence.RANGES_AT_ONCE))
                     .thenApply(_ -> new Pass(token, job.asOf()));
         });
     }

@@ -52,6 +52,10 @@ final class Backlogs {
             if (request instanceof Request.Load || request instanceof Request.Supply) {
                 return cargo;
             }
+            // An overloaded cluster can then still be paused, closed and opened.
+            if (request instanceof Request.Fence || request instanceof Request.Unfence) {
+                return calls;
+            }
             if (request instanceof Request.Resolve) {
                 return outcomes;
             }

@@ -38,6 +38,14 @@ class BacklogsTest {
         assertThat(admits(new Request.Inquire(TRY, KEY))).isTrue();
     }
 
+    @Test
+    void anOverloadedClusterCanBePausedAndOpened() {
+        fillWith(GET, PREPARE, OUTCOME);
+
+        assertThat(admits(new Request.Fence(1, Span.ALL))).isTrue();
+        assertThat(admits(new Request.Unfence(1, Span.ALL, 0))).isTrue();
+    }
+
     private void fillWith(Request... requests) {
         for (Request request : requests) {
             for (int admitted = 0; admits(request); admitted++) {
