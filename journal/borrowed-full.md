@@ -76,6 +76,19 @@ With a folder, on the same crowded machine, `bench/drill local --nodes 1 --keys 
 Its tester repeated that with one node on each side, and logged the requests. At 45 ms, writes from before the command's end were listed at 8.7 s, and one just after it at 10.8 s. At 30 ms that was 7.3 s and 8.8 s.
 The later write waits for two rounds of 2 s, each some 40 requests in a row. About half of those list or read the log's head, mostly unchanged. That is where the rest of the time is.
 
+### The watch that had been kept already
+
+A trace of the requests, in the simulator, corrected that. A round is 28 requests in a row, of which 13 read the log's head, and the command makes 34. At 45 ms those 90 take 4 s, and the watch takes 3.5.
+
+| Option | Verdict |
+|---|---|
+| Remember the head | Saves five readings a round, or 0.45 s in all. But each is how some step sees a take-over, a deletion or a swapped share. Not built |
+| Begin the second round beside the first | Saves up to a round, for a write that just misses the first. Two rounds would race for the log. Not built |
+| **Count the time since the cluster first saw the owner's newest backup** | Saves up to the whole watch, and three requests |
+
+A standby has looked each second, and a restore chose its backup before it loaded. If that backup is still the newest, the owner has listed nothing since, by this cluster's clock alone. A staging copy of a live owner finds a newer one, and watches as before.
+An export that began after the last round gets the whole watch, since rounds wait for an incremental that mends a gap.
+
 ## Planted errors
 
 `BorrowedFullTest` caught ten of eleven. It missed a reader that ignores a rollback which was running in the lender at the fork. `BorrowedChainTest` catches that, and a repair that leaves out the borrowed rows.

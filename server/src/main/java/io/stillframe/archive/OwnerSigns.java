@@ -17,11 +17,12 @@ import java.util.function.BiPredicate;
  * of a former owner's jobs.
  *
  * @param written names of backups and files
+ * @param lastBackup the time of its newest backup, or 0
  * @param lastRound the time of its newest round, or 0
  * @param lastChange that of the newest of its shortest rounds that has any version, or 0
  * @param exports the ids of its recent jobs that have begun to write, and are not listed
  */
-public record OwnerSigns(String owner, Set<String> written, long lastRound, long lastChange, List<String> exports) {
+public record OwnerSigns(String owner, Set<String> written, long lastBackup, long lastRound, long lastChange, List<String> exports) {
     /** A schedule runs a full, an incremental and two rounds at once. */
     private static final int UNFINISHED_MAX = 8;
 
@@ -62,6 +63,11 @@ public record OwnerSigns(String owner, Set<String> written, long lastRound, long
         return Optional.of(new OwnerSigns(
                 identity.owner(),
                 written,
+                listed.stream()
+                        .filter(backup -> backup.clusterId().equals(identity.cluster()))
+                        .mapToLong(BackupSummary::asOf)
+                        .max()
+                        .orElse(0),
                 rounds.isEmpty() ? 0 : rounds.getLast().asOf(),
                 lastChange,
                 exports));

@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs;
 
+import java.util.OptionalLong;
 import io.stillframe.archive.Moments;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
@@ -223,6 +224,15 @@ public final class Ledger {
     @Nullable
     Source source() {
         return source.get(KEY);
+    }
+
+    /** A time by which this cluster had seen the other's backup with that time, if it has all its keys from that one. */
+    OptionalLong firstSaw(String cluster, long asOf) {
+        Source row = source();
+        Job restore = row != null && row.restoredFrom().equals(cluster) && row.asOf() == asOf ? store.find(row.job()) : null;
+        return restore != null && restore.plan() instanceof RestorePlan plan && plan.baseline() != null
+                ? OptionalLong.of(plan.baselineAt())
+                : OptionalLong.empty();
     }
 
     Changes noteDeclared(Source row, boolean successor, @Nullable Location claimedIn, Changes changes) {

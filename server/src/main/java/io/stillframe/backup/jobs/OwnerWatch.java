@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.OptionalLong;
 import io.stillframe.archive.OwnerSigns;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
@@ -14,7 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps a staging copy from taking a collection from an owner that is at work. See journal/borrowed-full.md. */
-public record OwnerWatch(Term term, Location collection) {
+public record OwnerWatch(Term term, Ledger ledger, Location collection) {
     /** Rounds come every three seconds, and the new owner's first is due within ten. */
     private static final Duration USUAL = Duration.ofMillis(3_500);
 
@@ -58,22 +59,34 @@ public record OwnerWatch(Term term, Location collection) {
     }
 
     private CompletableFuture<Optional<String>> liveOwner() {
-        return look().thenCompose(first -> first.isEmpty()
-                ? completedFuture(Optional.empty())
-                : Futures.delay(term.cluster().loop(), timeFor(first.get()))
-                        .thenCompose(_ -> look())
-                        .thenApply(second -> second.filter(signs -> signs.showsWorkSince(first.get()))
-                                .map(OwnerSigns::owner)));
+        long now = term.time();
+        return look().thenCompose(first -> {
+            Duration time = first.map(signs -> timeFor(signs, now)).orElse(Duration.ZERO);
+            return !time.isPositive()
+                    ? completedFuture(Optional.empty())
+                    : Futures.delay(term.cluster().loop(), time)
+                            .thenCompose(_ -> look())
+                            .thenApply(second -> second.filter(signs -> signs.showsWorkSince(first.orElseThrow()))
+                                    .map(OwnerSigns::owner));
+        });
     }
 
-    private Duration timeFor(OwnerSigns signs) {
+    private Duration timeFor(OwnerSigns signs, long lookedAt) {
         // Where no rounds run beside an export, its files are the only sign, and they may be over four seconds apart.
         if (signs.hasExportFrom(signs.lastRound() + IF_IDLE.toNanos())) {
             return LONGEST;
         }
         boolean isIdle = signs.lastRound() - signs.lastChange() >= IDLE_AFTER.toNanos();
         long leftNanos = isIdle ? signs.lastRound() + IF_IDLE.toNanos() - term.time() : 0;
-        return Duration.ofNanos(Math.clamp(leftNanos, USUAL.toNanos(), LONGEST.toNanos()));
+        long nanos = Math.clamp(leftNanos, USUAL.toNanos(), LONGEST.toNanos());
+        // If this cluster's keys came from the backup that is still the newest, the watch began when it first saw that.
+        OptionalLong seenAt = signs.hasExportFrom(signs.lastRound())
+                ? OptionalLong.empty()
+                : ledger.firstSaw(signs.owner(), signs.lastBackup());
+        return Duration.ofNanos(
+                seenAt.isEmpty()
+                        ? nanos
+                        : Math.min(nanos, (isIdle ? IF_IDLE : USUAL).toNanos() - (lookedAt - seenAt.getAsLong())));
     }
 
     private CompletableFuture<Optional<OwnerSigns>> look() {

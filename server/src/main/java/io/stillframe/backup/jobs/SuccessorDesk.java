@@ -68,7 +68,7 @@ final class SuccessorDesk {
         }
         Location collection = collectionOf(row);
         CompletableFuture<?> watched = collection != null && call.takeOver() && !call.force() && !call.undo()
-                ? new OwnerWatch(term, collection).requireNoneSeen()
+                ? new OwnerWatch(term, ledger, collection).requireNoneSeen()
                 : CompletableFuture.allOf();
         return watched.thenCompose(_ -> claim(row, call)).thenApply(rival -> {
             if (rival.isPresent() && !call.undo()) {

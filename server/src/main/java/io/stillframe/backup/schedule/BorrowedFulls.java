@@ -2,6 +2,7 @@ package io.stillframe.backup.schedule;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.backup.jobs.OwnerWatch;
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.jobs.BackupPlan;
@@ -46,6 +47,10 @@ final class BorrowedFulls {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;
+    }
+
+    OwnerWatch watchOver(Location location) {
+        return new OwnerWatch(term, coordinator.ledger(), location);
     }
 
     /** In a collection that has been claimed, for a schedule whose newest backup is of that time. It fails only for an outage. */

@@ -386,7 +386,7 @@ final class ScheduleDesk {
         OwnerWatch.requireServing(term);
         return force
                 ? change(location, work)
-                : new OwnerWatch(term, location).requireQuiet().thenCompose(_ -> change(location, work));
+                : borrowed.watchOver(location).requireQuiet().thenCompose(_ -> change(location, work));
     }
 
     /** The operator is waiting, so an outage is a refusal too. */
