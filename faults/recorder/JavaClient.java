@@ -48,7 +48,7 @@ final class JavaClient {
         if (arguments[2].equals("stream")) {
             stream(keys, List.of(arguments[4].split(",")));
         } else if (arguments[2].equals("pay")) {
-            pay(keys);
+            pay(keys, Long.parseLong(arguments[4]));
         } else {
             flood(keys, List.of(arguments).subList(4, arguments.length));
         }
@@ -117,10 +117,11 @@ final class JavaClient {
     }
 
     /** Every write also increments a key of its own, its mark. */
-    private void pay(List<String> stems) throws Exception {
+    private void pay(List<String> stems, long firstTurn) throws Exception {
+        lastUnique = firstTurn;
         Key counter = Key.of("{counter}");
         try (StillframeClient client = StillframeClient.connect(options, tls)) {
-            Thread transactions = Thread.ofPlatform().start(() -> runTransactions(client, stems));
+            Thread transactions = Thread.ofPlatform().start(() -> runTransactions(client, stems, firstTurn));
             while (!stopped) {
                 for (int i = 0; i < BURST; i++) {
                     long turn = ++lastUnique;
@@ -161,8 +162,8 @@ final class JavaClient {
     }
 
     /** Each reads and scans slowly, so that a switchover falls into its middle. */
-    private void runTransactions(StillframeClient client, List<String> stems) {
-        for (long number = 0; !stopped; number++) {
+    private void runTransactions(StillframeClient client, List<String> stems, long first) {
+        for (long number = first; !stopped; number++) {
             String mark = pick(stems) + "run" + number;
             try {
                 client.run(transaction -> {

@@ -1,13 +1,15 @@
 """The two clusters, their clients, and the faults."""
 
+import base64
 import contextlib
 import itertools
+import json
 import random
 import signal
 import subprocess
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +27,8 @@ STEPS = ("relaying the source", "pausing", "relaying the last", "committing", "o
          "taking", "making")
 BLOWS = ("kill the command", "kill the command", "freeze the command", "kill a leader", "freeze a node",
          "kill a cluster")
+TURNS_PER_CLIENT = 10**7
+SPLIT_SECONDS = 4
 COMMANDS_MAX = 6
 COMMAND_SECONDS = 300
 FAULT_SECONDS = 7
@@ -44,6 +48,11 @@ class Site:
         [address] = [node["addr"] for node in status["nodes"] if node["id"] == status["meta_leader"]]
         return self.nodes[self.cli.addresses.index(address)]
 
+    def standby_job(self) -> dict[str, Any]:
+        """Empty if there is none."""
+        jobs = self.cli("job", "list")["jobs"]
+        return next((job for job in jobs if job["kind"] == "restore" and job["state"] == "running"), {})
+
     def is_whole(self) -> bool:
         with contextlib.suppress(Failed):
             return len(self.cli.live_nodes()) == NODES
@@ -54,7 +63,8 @@ class Sites(contextlib.ExitStack):
     def __init__(self, program: str, folder: Path, port: int) -> None:
         super().__init__()
         self._record = Record()
-        self._counts: dict[int, int] = {}
+        self._counts: list[dict[int, int]] = []
+        self._folder = folder
         self._certs = folder / "certs"
         self._collection = [folder / "collection", "--key-file", folder / "key"]
         CommandLine(program).offline("backup", "new-key", folder / "key")
@@ -70,7 +80,7 @@ class Sites(contextlib.ExitStack):
             cli = self._source.cli
             cli("init")
             cli("range", "split", *STEMS)
-            cli("user", "set", "payer", *itertools.chain.from_iterable(("--write", stem) for stem in STEMS))
+            self._set_user()
             cli("schedule", "create", *self._collection, "--full", "@yearly", "--continuous")
             wait_until("the first full", lambda: int(cli("schedule", "list")["schedules"][0]["last_success"]) > 0)
             self._standby.cli("init", "--restore", *self._collection, "--follow", "--detach")
@@ -82,8 +92,10 @@ class Sites(contextlib.ExitStack):
         stop = threading.Event()
         threads = [threading.Thread(target=self._write_by_redis, args=(site, stop))
                    for site in (self._source, self._standby)]
-        with JavaClient(self._source.cli, self._on_event, "pay", ",".join(STEMS)):
-            wait_until("the Java client's first write", lambda: bool(self._counts))
+        threads.append(threading.Thread(target=self._split, args=(stop,)))
+        self._counts.append({})
+        with JavaClient(self._source.cli, self._on_event, "pay", ",".join(STEMS), str(self._first_turn())):
+            wait_until("the Java client's first write", lambda: bool(self._counts[-1]))
             for thread in threads:
                 thread.start()
             try:
@@ -130,17 +142,102 @@ class Sites(contextlib.ExitStack):
             time.sleep(random.choice([0, FAULT_SECONDS]))
         raise Failed("the switchover does not end")
 
+    def fail_over(self, blow: str) -> None:
+        """The former source comes back too soon, and takes writes until it finds that it has a successor."""
+        print(f"failover; {blow}, taking the backups over", flush=True)
+        former, site = self._source, self._standby
+        time.sleep(TRAFFIC_SECONDS)
+        for node in former.nodes:
+            node.stop()
+        site.cli("job", "promote", site.standby_job()["job"])
+        self._source, self._standby = site, former
+        self._set_user()
+        # No real full can be so early, so this moment is read from the borrowed one.
+        before = site.cli("fingerprint")
+        site.cli.set("export.rate", "1KiB")  # So that the schedule still shows its loan below.
+
+        def schedule() -> Any:
+            return site.cli("schedule", "list")["schedules"][0]
+
+        self._repeat(site, blow, lambda: ["schedule", "resume", schedule()["schedule"], "--take-over"],
+                     lambda: not schedule()["paused"])
+        if "borrowed" not in schedule():
+            raise Failed(f"no full was borrowed: {schedule()}")
+        site.cli.set("export.rate", "200MiB")
+        self._compare_with_backup(before)
+        for node in former.nodes:
+            node.start()
+        wait_until("the former source", former.is_whole)
+        time.sleep(TRAFFIC_SECONDS)
+        site.cli("declare-successor")
+        wait_until("the former source to stop",
+                   lambda: any("stillframe reopen" in warning for warning in former.cli("status")["warnings"]))
+
+    def rejoin(self, blow: str) -> None:
+        print(f"{blow}, rejoining", flush=True)
+        site = self._standby
+        files: list[Path] = []
+
+        def words() -> list[object]:
+            files.append(self._folder / f"dropped-{len(self._counts)}-{len(files)}")
+            return ["restore", *self._collection, "--follow", "--rejoin", "--dropped", files[-1], "--detach"]
+
+        def follows() -> bool:
+            return site.standby_job().get("lag_seconds") is not None
+
+        self._repeat(site, blow, words, follows)
+        wait_until("the former source to follow", follows, COMMAND_SECONDS)
+        # Only the last whole one counts, since the operator may have deleted the others.
+        for line in [file for file in files if file.exists()][-1].read_text().splitlines():
+            version = json.loads(line)
+            if version.get("value") is not None and (value := base64.b64decode(version["value"])).isdigit():
+                self._record.dropped[base64.b64decode(version["key"]).decode()] = int(value)
+
     def finish(self) -> Record:
-        record, cli = self._record, self._source.cli
-        record.counts = [count for _, count in sorted(self._counts.items())]
-        record.stored = self._read([write.mark for write in record.writes])
+        record = self._record
+        record.counts = [[count for _, count in sorted(counts.items())] for counts in self._counts]
+        marks = [write.mark for write in record.writes]
+        record.stored = self._read(marks)
+        record.dropped = {mark: record.dropped[mark] for mark in marks if mark in record.dropped}
         record.balance = sum(self._read([stem + "account" for stem in STEMS]).values())
-        live = cli("fingerprint")
+        self._compare_with_backup(self._source.cli("fingerprint"))
+        return record
+
+    def _compare_with_backup(self, live: dict[str, str]) -> None:
+        cli = self._source.cli
         wait_until("a backup of the last write",
                    lambda: int(cli("schedule", "list")["schedules"][0]["last_success"]) >= int(live["as_of"]))
         saved = cli.offline("fingerprint", *self._collection, "--as-of", live["as_of"])
-        record.fingerprints = {"live": live["fingerprint"], "saved": saved["fingerprint"]}
-        return record
+        self._record.fingerprints.append((live["fingerprint"], saved["fingerprint"]))
+
+    def _repeat(self, site: Site, blow: str, words: Callable[[], list[object]], is_done: Callable[[], bool]) -> None:
+        """Strikes the first command at some moment, and repeats it until it succeeds or proves to have."""
+        leader = site.leader()
+        for attempt in range(COMMANDS_MAX):
+            line = [str(word) for word in (site.cli.program, *words(), *site.cli.cluster_options())]
+            with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as command:
+                if attempt == 0:
+                    time.sleep(random.uniform(0.5, 3))
+                    self._strike(blow, command, site, leader)
+                said = command.communicate(timeout=COMMAND_SECONDS)[0]
+            wait_until("every node", site.is_whole)
+            if command.returncode == 0 or is_done():
+                return
+            print(" ", said.strip(), flush=True)
+            time.sleep(TRAFFIC_SECONDS)
+        raise Failed("the command does not succeed")
+
+    def _set_user(self) -> None:
+        self._source.cli("user", "set", "payer", *itertools.chain.from_iterable(("--write", stem) for stem in STEMS))
+
+    def _first_turn(self) -> int:
+        return len(self._counts) * TURNS_PER_CLIENT
+
+    def _split(self, stop: threading.Event) -> None:
+        while not stop.wait(SPLIT_SECONDS):
+            with contextlib.suppress(Failed):
+                site = random.choice([self._source, self._standby])
+                site.cli("range", "split", f"{random.choice(STEMS)}{random.randrange(100)}", timeout=FAULT_SECONDS)
 
     def _strike(self, blow: str, command: subprocess.Popen[str], site: Site, leader: Node) -> None:
         if blow == "kill the command":
@@ -169,12 +266,12 @@ class Sites(contextlib.ExitStack):
     def _on_event(self, event: dict[str, Any]) -> None:
         self._record.writes.append(Write(event["mark"], event.get("error", APPLIED).split()[0], follows=True))
         if "count" in event:
-            self._counts[event["turn"]] = event["count"]
+            self._counts[-1][event["turn"]] = event["count"]
 
     def _write_by_redis(self, site: Site, stop: threading.Event) -> None:
         """As a named user, which the standby has only once a switchover has brought it."""
         tls = resp.tls_context(self._certs, "user.payer")
-        for number in itertools.count():
+        for number in itertools.count(self._first_turn()):
             if stop.wait(0.05):
                 return
             mark = f"{random.choice(STEMS)}{site.cli.addresses[0]}-{number}"

@@ -22,7 +22,8 @@ import java.util.function.BiPredicate;
  * @param lastChange that of the newest of its shortest rounds that has any version, or 0
  * @param exports the ids of its recent jobs that have begun to write, and are not listed
  */
-public record OwnerSigns(String owner, Set<String> written, long lastBackup, long lastRound, long lastChange, List<String> exports) {
+public record OwnerSigns(
+        String owner, Set<String> written, long lastBackup, long lastRound, long lastChange, List<String> exports) {
     /** A schedule runs a full, an incremental and two rounds at once. */
     private static final int UNFINISHED_MAX = 8;
 

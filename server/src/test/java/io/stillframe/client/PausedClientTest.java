@@ -18,7 +18,9 @@ class PausedClientTest extends ModelTestBase {
     @Test
     void itDoesNotStormAClusterThatHasPausedOnlySomeRanges() {
         cluster.interceptor = (node, request, reply) -> reply.accept(
-                request instanceof Request.Attempt ? FailureKind.CLUSTER_PAUSED.failure() : cluster.answer(node, request));
+                request instanceof Request.Attempt
+                        ? FailureKind.CLUSTER_PAUSED.failure()
+                        : cluster.answer(node, request));
         CompletableFuture<Long> put = client.put(KEY, bytes(1));
         simulator.runFor(Duration.ofSeconds(2));
         assertThat(cluster.count(Request.Attempt.class)).isLessThan(20);

@@ -90,7 +90,9 @@ final class JobDesk {
             OwnerWatch.requireServing(term);
         }
         return call.takeOver() && !call.force() && earlier(order).isEmpty()
-                ? new OwnerWatch(term, coordinator.ledger(), order.collection()).requireQuiet().thenCompose(_ -> start(order))
+                ? new OwnerWatch(term, coordinator.ledger(), order.collection())
+                        .requireQuiet()
+                        .thenCompose(_ -> start(order))
                 : start(order);
     }
 

@@ -1,6 +1,5 @@
 package io.stillframe.backup.jobs;
 
-import java.util.OptionalLong;
 import io.stillframe.archive.Moments;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -229,7 +229,8 @@ public final class Ledger {
     /** A time by which this cluster had seen the other's backup with that time, if it has all its keys from that one. */
     OptionalLong firstSaw(String cluster, long asOf) {
         Source row = source();
-        Job restore = row != null && row.restoredFrom().equals(cluster) && row.asOf() == asOf ? store.find(row.job()) : null;
+        Job restore =
+                row != null && row.restoredFrom().equals(cluster) && row.asOf() == asOf ? store.find(row.job()) : null;
         return restore != null && restore.plan() instanceof RestorePlan plan && plan.baseline() != null
                 ? OptionalLong.of(plan.baselineAt())
                 : OptionalLong.empty();

@@ -2,7 +2,6 @@ package io.stillframe.backup.jobs;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.OptionalLong;
 import io.stillframe.archive.OwnerSigns;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
@@ -12,6 +11,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps a staging copy from taking a collection from an owner that is at work. See journal/borrowed-full.md. */

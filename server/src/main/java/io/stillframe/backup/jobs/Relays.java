@@ -119,7 +119,8 @@ public final class Relays {
                             Span.ALL,
                             term.leader().routes(Span.ALL),
                             span -> after == 0 ? fence.raiseAbove(span, baseline) : fence.raise(span),
-                            term.leader().ended()::isDone, ClusterFence.RANGES_AT_ONCE))
+                            term.leader().ended()::isDone,
+                            ClusterFence.RANGES_AT_ONCE))
                     .thenApply(_ -> new Pass(token, job.asOf()));
         });
     }

@@ -2,13 +2,13 @@ package io.stillframe.backup.schedule;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.backup.jobs.OwnerWatch;
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.jobs.BackupPlan;
 import io.stillframe.backup.jobs.Borrowing;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
+import io.stillframe.backup.jobs.OwnerWatch;
 import io.stillframe.backup.jobs.Phase;
 import io.stillframe.backup.jobs.Term;
 import io.stillframe.backup.work.Location;
