@@ -78,7 +78,10 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     @Override
     public Loop newServingLoop(String name) {
-        return new NettyLoop(threads.newLoops(name, 1, this::pollGapNanos).next(), onFailure);
+        return new NettyLoop(
+                threads.newLoops(name, 1, () -> spareCores.areScarce() ? pollGapNanos() : 0)
+                        .next(),
+                onFailure);
     }
 
     @Override

@@ -21,17 +21,24 @@ import org.slf4j.LoggerFactory;
  * of the write p99 beside a backup. The compilers belong here because a backup's code is cold each time it is first used.
  *
  * <p>Such threads get almost nothing of a machine that is full, and the whole JVM may have to wait for one. So they are in
- * that class only beside a {@link Crowd}, and only while most of a core is idle or theirs. The way back takes a
+ * that class only beside a {@link Crowd}, and only while part of a core is idle or theirs. The way back takes a
  * right that not every process has, and without it nothing is changed. See journal/spare-cores.md.
  */
 final class SpareCores {
     private static final Logger LOG = LoggerFactory.getLogger(SpareCores.class);
-    private static final double CORES_MIN = 0.75;
+
+    /** About what an export and a compaction need. With more, a burst of the collector ends their yielding just when it counts. */
+    private static final double CORES_MIN = 0.4;
 
     /** Of the node's cores. Rests themselves free about a sixth of them, so the two are further apart than that. */
     private static final double SHORT_BELOW_SHARE = 0.24;
 
     private static final double AMPLE_ABOVE_SHARE = 0.42;
+
+    /** The same for the range loops' rests, which a write meets several times. */
+    private static final double SCARCE_BELOW_SHARE = 0.12;
+
+    private static final double SCARCE_UNTIL_SHARE = 0.26;
 
     /** The weight of the last review in that share. One burst of upkeep must not begin or end the rests. */
     private static final double REVIEW_WEIGHT = 0.25;
@@ -83,6 +90,7 @@ final class SpareCores {
     private double idleShare;
     private volatile boolean measuring;
     private volatile boolean ample;
+    private volatile boolean scarce = true;
     private boolean yielding;
 
     SpareCores(Scheduler scheduler, BooleanSupplier crowded) {
@@ -117,6 +125,11 @@ final class SpareCores {
         return ample;
     }
 
+    /** Whether so little may be idle that CPU is worth saving even at two milliseconds for each write. */
+    boolean areScarce() {
+        return scarce;
+    }
+
     void review(long nowNanos) throws IOException {
         Duration elapsed = Duration.ofNanos(nowNanos - reviewedNanos);
         Duration newIdleTime = scheduler.idleTime();
@@ -133,6 +146,7 @@ final class SpareCores {
         double share = Math.min(idleCores, unusedCores) / scheduler.cores();
         idleShare = measured ? idleShare + REVIEW_WEIGHT * (share - idleShare) : 0;
         ample = idleShare >= (ample ? SHORT_BELOW_SHARE : AMPLE_ABOVE_SHARE);
+        scarce = idleShare < (scarce ? SCARCE_UNTIL_SHARE : SCARCE_BELOW_SHARE);
         if (scheduler.allowsReturn()) {
             placeBackgroundThreads(measured, idleCores, elapsed);
             upkeep.review(waitsOfUpkeep(), elapsed, measured && !yielding);

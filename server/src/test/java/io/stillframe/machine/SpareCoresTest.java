@@ -52,7 +52,7 @@ class SpareCoresTest {
     @Test
     void theyCompeteAgainOnceStarvedAndUntilACoreIsIdle() throws IOException {
         startYielding();
-        passSecond(0.6, 0.5);
+        passSecond(0.3, 0.25);
         assertThat(system.inIdleClass()).isEmpty();
         passSecond(0, 1);
         assertThat(system.inIdleClass()).isEmpty();
@@ -114,6 +114,22 @@ class SpareCoresTest {
 
         passSeconds(0.8, 0);
         assertThat(cores.areAmple()).isFalse();
+    }
+
+    @Test
+    void coresAreScarceOnlyWhenHardlyAnyIsIdle() throws IOException {
+        passSeconds(0.8, 0);
+        assertThat(cores.areScarce()).isTrue();
+
+        passSeconds(1.2, 0);
+        assertThat(cores.areScarce()).isFalse();
+        assertThat(cores.areAmple()).isFalse();
+
+        passSeconds(0.8, 0);
+        assertThat(cores.areScarce()).isFalse();
+
+        passSeconds(0.3, 0);
+        assertThat(cores.areScarce()).isTrue();
     }
 
     @Test
