@@ -28,7 +28,7 @@ start of each build. A change's gain is that of its own threads or stacks.
 | Spare windows stay while anything scans, and a passed index page goes at once | Garbage of windows, MB | 49 | 10 |
 | On ext4 and XFS, large files of a folder are written directly. A slice needs no sync | Thread switches of the writers | 8,400, 8,200 | 5,800, 5,700 |
 | The same | Syncs on the log's disk (calculated) | 1,400 | 200 |
-| All | Garbage of the export's threads, MB | 304 | 203 |
+| All | Garbage of the export's threads, MB | 304 | 223 |
 | All | CPU-seconds of the three processes | 32.9, 25.7 | 24.9, 19.1 |
 
 **The last row proves nothing.** zstd and LZ4, which did not change, were also a quarter cheaper in the second profile. About 6 of those seconds are what idle nodes use.

@@ -9,6 +9,7 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.ReadAhead;
 import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.archive.format.SpareBytes;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Span;
@@ -203,10 +204,14 @@ final class LiveKeys implements VersionSource {
     }
 
     private List<VersionSource> readersOf(List<Manifest> backups, Span span, long bytes) {
-        Iterator<ReadAhead> shares = ReadAheadShares.of(backups, bytes).iterator();
+        List<ReadAhead> shares = ReadAheadShares.of(backups, bytes);
+        SpareBytes spare = new SpareBytes(
+                bytes - shares.stream().mapToLong(ReadAhead::heldBytes).sum());
         List<VersionSource> readers = new ArrayList<>();
         for (Manifest backup : backups) {
-            readers.add(new BackupReader(files, backup, span, shares.next(), fetching.executor()));
+            // Most of the bytes come from the first.
+            readers.add(new BackupReader(
+                    files, backup, span, shares.get(readers.size()), fetching.executor(), spare, readers.isEmpty()));
         }
         return readers;
     }

@@ -44,7 +44,7 @@ final class SharedReads {
         FileBytes shared = through(indexes, section, stored);
         long sharedFrom =
                 isCatalog(chain, section) ? 0 : section.offset() + section.storedBytes() - section.tailBytes();
-        return (offset, length) -> (offset >= sharedFrom ? shared : stored).read(offset, length);
+        return stored.until(sharedFrom, shared);
     }
 
     private static boolean isCatalog(Chain chain, Section section) {

@@ -14,6 +14,7 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.List;
@@ -135,7 +136,10 @@ class BadDownloadTest {
             MemoryDestination copy = new MemoryDestination();
             copy.files().putAll(stored.files());
             Destination faulty = (Destination) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {Destination.class}, (_, method, arguments) -> {
+                    getClass().getClassLoader(), new Class<?>[] {Destination.class}, (proxy, method, arguments) -> {
+                        if (method.getName().equals("fetch")) {
+                            return InvocationHandler.invokeDefault(proxy, method, arguments);
+                        }
                         Object answer = method.invoke(copy, arguments);
                         return answer instanceof byte[] bytes && untilSpoilt.getAndDecrement() == 0
                                 ? spoiling.of(bytes)

@@ -3,20 +3,28 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.destination.DirectoryDestination;
 import io.stillframe.archive.destination.MemoryDestination;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.DataFileWriter;
+import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.VersionSource;
+import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,6 +110,55 @@ class ChainReaderTest {
                         .next()
                         .key())
                 .isEqualTo(key(0));
+    }
+
+    @Test
+    void smallFilesAreFetchedSideBySideAndOnlyWhileTheyFitTheMemory() {
+        List<Version> versions = versions(1, 1);
+        List<Piece> pieces = new ArrayList<>();
+        BackupSpec full = History.full(1);
+        archive.marks().mark(full.id());
+        for (int from = 0, to = 1_000; from < KEYS; from = to, to += 1_000) {
+            DataFileWriter file = archive.newFile(full.id(), random);
+            versions.subList(from, to).forEach(file::add);
+            file.endPiece(Cursor.at(from == 0 ? Key.EMPTY : key(from)), Cursor.at(to == KEYS ? Key.EMPTY : key(to)));
+            pieces.addAll(file.upload());
+        }
+        archive.publish(full, pieces, random);
+        Chain chain = archive.chain(null);
+        long before = archive.bytesRead();
+
+        assertThat(archive.liveKeys(chain, Span.ALL, 3 << 20).hasNext()).isTrue();
+        assertThat(archive.bytesRead() - before).isLessThan(3 << 20);
+
+        CountDownLatch underWay = new CountDownLatch(4);
+        CompletableFuture<Boolean> all = new CompletableFuture<Boolean>().orTimeout(1, TimeUnit.MINUTES);
+        destination.beforeEachCall((_, name) -> {
+            if (name.endsWith(".data")) {
+                underWay.countDown();
+                if (underWay.getCount() == 0) {
+                    all.complete(true);
+                }
+                all.join();
+            }
+        });
+        VersionSource keys = new Archive(withThreads, null).liveKeys(chain, Span.ALL, ReadAheadShares.bytesWanted(1));
+        assertThat(History.drain(keys)).isEqualTo(versions);
+    }
+
+    @Test
+    void readersOfAFolderThatReuseEachOthersArraysGetTheirOwnKeys(@TempDir Path folder) {
+        List<Version> versions = versions(1, 1);
+        Archive stored = new Archive(new DirectoryDestination(folder), History.KEY);
+        stored.marks().mark(History.full(1).id());
+        History.backUpExactly(stored, History.full(1), versions);
+        Chain chain = stored.chain(null);
+
+        IntStream.range(0, 6).parallel().forEach(reader -> {
+            Span rest = Span.ALL.withStart(key(1_000 * reader));
+            assertThat(History.drain(stored.liveKeysBesideOthers(chain, rest, 2 << 20)))
+                    .isEqualTo(versions.subList(1_000 * reader, KEYS));
+        });
     }
 
     @Test

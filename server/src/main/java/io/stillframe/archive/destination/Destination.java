@@ -43,6 +43,11 @@ public interface Destination extends AutoCloseable {
         return read(name, offset, length);
     }
 
+    /** As {@link #readExpected}, perhaps into an array that another reader has released. */
+    default @Nullable Fetched fetch(String name, long offset, int length) {
+        return Fetched.of(readExpected(name, offset, length));
+    }
+
     /**
      * The names, without the folder, of the files directly in it, in order. An absent folder has none. In {@code data}
      * and below it gives folders too; elsewhere it may.

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,14 +119,26 @@ public final class DirectoryDestination implements Destination {
 
     @Override
     public byte @Nullable [] read(String name, long offset, int length) {
+        Fetched read = read(name, offset, length, Fetched::exactly);
+        return read == null ? null : read.array();
+    }
+
+    @Override
+    public @Nullable Fetched fetch(String name, long offset, int length) {
+        Fetched read = read(name, offset, length, Fetched::reusable);
+        return read != null ? read : Fetched.of(readExpected(name, offset, length));
+    }
+
+    private @Nullable Fetched read(String name, long offset, int length, IntFunction<Fetched> room) {
         try (FileChannel file = FileChannel.open(root.resolve(name), READ)) {
-            byte[] bytes = new byte[Math.clamp(file.size() - offset, 0, length)];
+            Fetched bytes = room.apply(Math.clamp(file.size() - offset, 0, length));
             int filled = 0;
-            while (filled < bytes.length) {
-                ByteBuffer rest = ByteBuffer.wrap(bytes, filled, Math.min(READ_BYTES_MAX, bytes.length - filled));
+            while (filled < bytes.length()) {
+                ByteBuffer rest =
+                        ByteBuffer.wrap(bytes.array(), filled, Math.min(READ_BYTES_MAX, bytes.length() - filled));
                 int count = file.read(rest, offset + filled);
                 if (count < 0) {
-                    return Arrays.copyOf(bytes, filled);
+                    return Fetched.of(Arrays.copyOf(bytes.array(), filled));
                 }
                 filled += count;
             }

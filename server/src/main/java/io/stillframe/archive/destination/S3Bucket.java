@@ -7,10 +7,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.HttpStatusCode;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -22,6 +24,7 @@ final class S3Bucket implements AutoCloseable {
 
     private final S3Location location;
     private final S3Clients clients;
+    private final S3Shortcut shortcut;
     private @Nullable S3Client client;
     private @Nullable S3Uploader uploader;
     private volatile boolean versioned;
@@ -30,6 +33,7 @@ final class S3Bucket implements AutoCloseable {
     S3Bucket(S3Location location, S3Clients clients) {
         this.location = location;
         this.clients = clients;
+        this.shortcut = clients.newShortcut();
     }
 
     S3Location location() {
@@ -56,20 +60,33 @@ final class S3Bucket implements AutoCloseable {
 
     /** As {@link Destination#read}, of one version or the current one. */
     byte @Nullable [] read(String name, @Nullable String version, long offset, int length) {
+        Fetched read = read(name, version, offset, length, Fetched::exactly);
+        return read == null ? null : read.array();
+    }
+
+    @Nullable
+    Fetched read(String name, @Nullable String version, long offset, int length, IntFunction<Fetched> room) {
+        // Other files are often absent, which would take a second request.
+        if (version == null && name.startsWith(Layout.DATA + "/")) {
+            Fetched bytes = shortcut.tryRead(keyOf(name), offset, length, room, this::noteRules);
+            if (bytes != null) {
+                return bytes;
+            }
+        }
         String range = "bytes=" + offset + "-" + (offset + length - 1);
-        return this.<byte @Nullable []>call(version == null ? Action.READ : Action.READ_VERSION, name, s3 -> {
+        return this.<@Nullable Fetched>call(version == null ? Action.READ : Action.READ_VERSION, name, s3 -> {
             try {
                 return s3.getObject(
                         get -> get.bucket(name())
                                 .key(keyOf(name))
                                 .versionId(version)
                                 .range(range),
-                        (answer, body) -> receive(answer, body, offset, length));
+                        (answer, body) -> receive(answer, body, offset, length, room));
             } catch (NoSuchKeyException e) {
                 return null;
             } catch (S3Exception e) {
                 if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
-                    return new byte[0];
+                    return Fetched.NOTHING;
                 }
                 throw e;
             }
@@ -113,25 +130,30 @@ final class S3Bucket implements AutoCloseable {
         }
     }
 
-    /** Reads straight into an array of the right size, where the SDK would copy the bytes three times. */
-    private byte[] receive(GetObjectResponse answer, InputStream body, long offset, int lengthMax) {
-        if (answer.versionId() != null && !answer.versionId().equals("null")) {
+    private void noteRules(SdkHttpResponse answer) {
+        if (!answer.firstMatchingHeader("x-amz-version-id").orElse("null").equals("null")) {
             versioned = true;
         }
-        if (answer.expiration() != null && answer.expiration().contains("expiry-date")) {
+        if (answer.firstMatchingHeader("x-amz-expiration").orElse("").contains("expiry-date")) {
             expiring = true;
         }
+    }
+
+    /** Reads straight into an array of the right size, where the SDK would copy the bytes three times. */
+    private @Nullable Fetched receive(
+            GetObjectResponse answer, InputStream body, long offset, int lengthMax, IntFunction<Fetched> room) {
+        noteRules(answer.sdkHttpResponse());
         // HTTP lets a store, or a proxy before it, ignore the range and send the whole file.
         boolean whole = answer.sdkHttpResponse().statusCode() == HttpStatusCode.OK && answer.contentRange() == null;
         long skipped = whole ? offset : 0;
         try {
             if (answer.contentLength() == null) {
                 body.skipNBytes(skipped);
-                return body.readNBytes(lengthMax);
+                return Fetched.of(body.readNBytes(lengthMax));
             }
             body.skipNBytes(Math.min(skipped, answer.contentLength()));
-            byte[] bytes = new byte[Math.clamp(answer.contentLength() - skipped, 0, lengthMax)];
-            new DataInputStream(body).readFully(bytes);
+            Fetched bytes = room.apply(Math.clamp(answer.contentLength() - skipped, 0, lengthMax));
+            new DataInputStream(body).readFully(bytes.array(), 0, bytes.length());
             return bytes;
         } catch (IOException e) {
             throw RetryableException.create("the answer broke off", e);
@@ -141,7 +163,7 @@ final class S3Bucket implements AutoCloseable {
     /** Made on first use, since finding credentials or a region may block. */
     private synchronized S3Client client() {
         if (client == null) {
-            client = clients.forCalls();
+            client = clients.forCalls(shortcut);
         }
         return client;
     }

@@ -80,8 +80,17 @@ final class S3Clients {
         }
     }
 
+    S3Shortcut newShortcut() {
+        return new S3Shortcut(credentials, timeouts.attempt());
+    }
+
     /** Fails if there are no credentials or no region. Looking for them may block. */
     S3Client forCalls() {
+        return forCalls(newShortcut());
+    }
+
+    /** The same for a client that the shortcut learns from. */
+    S3Client forCalls(S3Shortcut shortcut) {
         AwsSettings found = settings.get();
         Apache5HttpClient.Builder http = AwsHttpService.builder(found);
         try {
@@ -98,7 +107,7 @@ final class S3Clients {
                     true,
                     null);
         }
-        return create(found, http, timeouts.silence(), ATTEMPTS_MAX);
+        return create(found, http, timeouts.silence(), ATTEMPTS_MAX, shortcut);
     }
 
     /**
@@ -107,19 +116,25 @@ final class S3Clients {
      */
     S3Client forUploads() {
         AwsSettings found = settings.get();
-        return create(found, AwsHttpService.builder(found), Duration.ofDays(1), 1);
+        return create(found, AwsHttpService.builder(found), Duration.ofDays(1), 1, newShortcut());
     }
 
-    private S3Client create(AwsSettings found, Apache5HttpClient.Builder http, Duration answerSilence, int attempts) {
+    private S3Client create(
+            AwsSettings found,
+            Apache5HttpClient.Builder http,
+            Duration answerSilence,
+            int attempts,
+            S3Shortcut shortcut) {
         Duration longestPause = timeouts.throttled().multipliedBy(2);
         S3ClientBuilder builder = S3Client.builder()
                 .credentialsProvider(credentials)
-                .httpClientBuilder(transport.apply(http.maxConnections(CONNECTIONS_MAX)
+                .httpClientBuilder(shortcut.sharing(transport.apply(http.maxConnections(CONNECTIONS_MAX)
                         .connectionTimeout(timeouts.silence())
-                        .socketTimeout(answerSilence)))
+                        .socketTimeout(answerSilence))))
                 .overrideConfiguration(configuration -> configuration
                         .apiCallAttemptTimeout(timeouts.attempt())
                         .addExecutionInterceptor(S3Body.PACER)
+                        .addExecutionInterceptor(shortcut)
                         .defaultProfileName(location.profile())
                         .retryStrategy(retries -> retries.maxAttempts(attempts)
                                 .throttlingBackoffStrategy(

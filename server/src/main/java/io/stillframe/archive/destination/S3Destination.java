@@ -109,6 +109,11 @@ final class S3Destination implements Destination {
     }
 
     @Override
+    public @Nullable Fetched fetch(String name, long offset, int length) {
+        return bucket.read(name, null, offset, length, Fetched::reusable);
+    }
+
+    @Override
     public List<String> list(String folder) {
         return names(folder, "", Integer.MAX_VALUE);
     }

@@ -25,15 +25,29 @@ public final class BackupReader implements VersionSource {
 
     /** Begins to open the backup on the executor. A failure to do so is thrown by the first read. */
     public BackupReader(DataFiles files, Manifest backup, Span span, ReadAhead ahead, Executor executor) {
+        this(files, backup, span, ahead, executor, new SpareBytes(0), false);
+    }
+
+    /** The same for one of a chain's backups, of which one may take what the others leave of their shares. */
+    public BackupReader(
+            DataFiles files,
+            Manifest backup,
+            Span span,
+            ReadAhead ahead,
+            Executor executor,
+            SpareBytes spare,
+            boolean takesSpare) {
         PieceIndex catalog = PieceIndex.blockByBlock(files, backup, span);
         DataFiles ofBackup = files.of(backup);
         sections = new Stretches(
                 () -> {
                     Piece next = catalog.nextStored();
-                    return next == null ? null : ofBackup.read(next, span, ahead.fetchBytes());
+                    return next == null ? null : ofBackup.fetches(next, span, ahead.fetchBytes());
                 },
                 executor,
-                ahead.early());
+                ahead,
+                spare,
+                takesSpare);
     }
 
     @Override

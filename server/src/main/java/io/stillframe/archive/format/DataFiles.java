@@ -5,9 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Downloads;
+import io.stillframe.archive.destination.Fetched;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -28,12 +30,17 @@ public final class DataFiles {
     private static final int FETCHES_MAX = 48;
 
     /** A section's index and, if it was fetched whole, its bytes. */
-    private record Opened(SectionIndex index, byte @Nullable [] held) {}
+    private record Opened(SectionIndex index, @Nullable Fetched held) {}
 
     private record Wrapped(FileBytes usual, FileBytes uncached) implements FileBytes {
         @Override
         public byte @Nullable [] read(long offset, int length) {
             return usual.read(offset, length);
+        }
+
+        @Override
+        public @Nullable Fetched fetch(long offset, int length) {
+            return usual.fetch(offset, length);
         }
     }
 
@@ -149,7 +156,7 @@ public final class DataFiles {
      */
     SectionReader read(Piece piece, Span span, int readAheadBytes) {
         Section section = Objects.requireNonNull(piece.section());
-        int wholeBytesMax = Math.max(piece.isWithin(span) ? readAheadBytes : 0, wholeBytesMax(readAheadBytes));
+        int wholeBytesMax = wholeBytesMax(piece, span, readAheadBytes);
         SectionReader reader = open(section, index -> index.blocksOf(span), span, readAheadBytes, wholeBytesMax);
         if (reader.hasAllBlocksOf(section)) {
             reader.expect(piece.checksum());
@@ -159,6 +166,19 @@ public final class DataFiles {
             readWhole(piece, readAheadBytes).offerTo(_ -> true);
         }
         return reader;
+    }
+
+    /** The requests that {@link #read(Piece, Span, int)} takes. If there are several, this fetches the index. */
+    Iterator<Stretches.Fetch> fetches(Piece piece, Span span, int readAheadBytes) {
+        Section section = Objects.requireNonNull(piece.section());
+        if (!isFetchedWhole(section, wholeBytesMax(piece, span, readAheadBytes))) {
+            return read(piece, span, readAheadBytes).fetches();
+        }
+        return List.of(new Stretches.Fetch(section.storedBytes(), () -> {
+                    SectionReader reader = read(piece, span, readAheadBytes);
+                    return () -> reader;
+                }))
+                .iterator();
     }
 
     /** All of a piece's versions. It fails before their end unless they have its checksum. */
@@ -181,6 +201,14 @@ public final class DataFiles {
         return open(section, SectionIndex::blocks, Span.ALL, READ_AHEAD_BYTES_MAX, FETCHED_BYTES_MAX);
     }
 
+    private static boolean isFetchedWhole(Section section, int wholeBytesMax) {
+        return section.offset() >= 0 && section.storedBytes() > 0 && section.storedBytes() <= wholeBytesMax;
+    }
+
+    private static int wholeBytesMax(Piece piece, Span span, int readAheadBytes) {
+        return Math.max(piece.isWithin(span) ? readAheadBytes : 0, wholeBytesMax(readAheadBytes));
+    }
+
     private static int wholeBytesMax(int readAheadBytes) {
         return Math.clamp(readAheadBytes, Block.SHARED_BYTES_MAX, SMALL_SECTION_BYTES_MAX);
     }
@@ -191,12 +219,12 @@ public final class DataFiles {
             Span span,
             int readAheadBytes,
             int wholeBytesMax) {
-        boolean whole = section.offset() >= 0 && section.storedBytes() > 0 && section.storedBytes() <= wholeBytesMax;
+        boolean whole = isFetchedWhole(section, wholeBytesMax);
         FileBytes file = stored(section);
         Opened opened =
                 whole ? checked(section, file, from -> fetchWhole(section, from)) : new Opened(index(section), null);
         SectionIndex index = opened.index();
-        byte[] held = opened.held();
+        Fetched held = opened.held();
         BlockCodec codec = new BlockCodec(section.file(), key, index.footer().salt());
         SectionReader reader =
                 new SectionReader(file, section.file(), codec, wanted.apply(index), span, readAheadBytes);
@@ -204,7 +232,7 @@ public final class DataFiles {
     }
 
     private Opened fetchWhole(Section section, FileBytes file) {
-        byte[] held = file.read(section.offset(), (int) section.storedBytes() + section.bytesBeyond());
+        Fetched held = file.fetch(section.offset(), (int) section.storedBytes() + section.bytesBeyond());
         if (held == null) {
             throw ArchiveException.missing(section.file());
         }
@@ -216,16 +244,30 @@ public final class DataFiles {
     }
 
     private FileBytes stored(Section section) {
-        FileBytes direct = (offset, length) -> {
-            byte[] bytes = destination.readExpected(section.file(), offset, length);
-            if (bytes == null) {
-                requireNotFolded(Layout.backupOf(section.file()));
-            } else {
-                bytesRead.addAndGet(bytes.length);
+        FileBytes direct = new FileBytes() {
+            @Override
+            public byte @Nullable [] read(long offset, int length) {
+                byte[] bytes = destination.readExpected(section.file(), offset, length);
+                noteRead(section, Fetched.of(bytes));
+                return bytes;
             }
-            return bytes;
+
+            @Override
+            public @Nullable Fetched fetch(long offset, int length) {
+                Fetched bytes = destination.fetch(section.file(), offset, length);
+                noteRead(section, bytes);
+                return bytes;
+            }
         };
         return new Wrapped(access.apply(section, direct), direct);
+    }
+
+    private void noteRead(Section section, @Nullable Fetched bytes) {
+        if (bytes == null) {
+            requireNotFolded(Layout.backupOf(section.file()));
+        } else {
+            bytesRead.addAndGet(bytes.length());
+        }
     }
 
     private void requireNotFolded(String backupId) {

@@ -2,6 +2,7 @@ package io.stillframe.archive.format;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Downloads;
+import io.stillframe.archive.destination.Fetched;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
@@ -36,7 +37,7 @@ final class SectionReader implements VersionSource {
     private boolean peeked;
     private final CRC32C checksum = new CRC32C();
     private @Nullable Long checksumOfAll;
-    private byte[] fetched = NOTHING;
+    private Fetched fetched = Fetched.NOTHING;
     private long fetchedOffset;
     private int nextBlock;
 
@@ -57,7 +58,7 @@ final class SectionReader implements VersionSource {
     }
 
     /** Gives it bytes from this offset on, so that it need not fetch them. */
-    SectionReader having(byte[] bytes, long offset) {
+    SectionReader having(Fetched bytes, long offset) {
         fetched = bytes;
         fetchedOffset = offset;
         return this;
@@ -76,9 +77,10 @@ final class SectionReader implements VersionSource {
      * For one who fetches on its behalf, on any thread, instead of letting it fetch as it goes. Each stretch must be read
      * to its end before the next is opened.
      */
-    Iterator<Stretches.Stretch> stretches() {
-        if (fetched != NOTHING) {
-            return List.<Stretches.Stretch>of(() -> this).iterator();
+    Iterator<Stretches.Fetch> fetches() {
+        if (fetched.length() > 0) {
+            return List.of(new Stretches.Fetch(fetched.length(), () -> () -> this))
+                    .iterator();
         }
         return new Iterator<>() {
             private int start;
@@ -89,10 +91,12 @@ final class SectionReader implements VersionSource {
             }
 
             @Override
-            public Stretches.Stretch next() {
+            public Stretches.Fetch next() {
                 int first = start;
-                start = endOfFetchFrom(first);
-                return fetchStretch(first, start);
+                int end = endOfFetchFrom(first);
+                start = end;
+                long bytes = blocks.get(end - 1).end() - blocks.get(first).offset();
+                return new Stretches.Fetch(bytes, () -> fetchStretch(first, end));
             }
         };
     }
@@ -100,8 +104,9 @@ final class SectionReader implements VersionSource {
     /** A block that is too large to wait in memory is left until its value is wanted. */
     private Stretches.Stretch fetchStretch(int first, int end) {
         Block block = blocks.get(first);
-        byte[] bytes =
-                block.storedBytes() > Math.max(readAheadBytes, Block.SHARED_BYTES_MAX) ? NOTHING : read(first, end);
+        Fetched bytes = block.storedBytes() > Math.max(readAheadBytes, Block.SHARED_BYTES_MAX)
+                ? Fetched.NOTHING
+                : read(first, end);
         return () -> {
             endOfStretch = end;
             peeked = false;
@@ -194,7 +199,7 @@ final class SectionReader implements VersionSource {
 
     private void openNextBlock() {
         Block entry = blocks.get(nextBlock);
-        if (fetched == NOTHING) {
+        if (fetched.length() == 0) {
             having(read(nextBlock, endOfFetchFrom(nextBlock)), entry.offset());
         }
         nextBlock++;
@@ -202,10 +207,17 @@ final class SectionReader implements VersionSource {
         raw = raw.length < entry.rawBytes() ? new byte[entry.rawBytes()] : raw;
         Downloads.checked(
                 name,
-                () -> unpack(entry, fetched, at),
-                () -> unpack(entry, read(file.uncached(), entry.offset(), entry.storedBytes()), 0));
+                () -> unpack(entry, fetched.array(), at),
+                () -> unpack(
+                        entry,
+                        read(file.uncached(), entry.offset(), entry.storedBytes())
+                                .array(),
+                        0));
         addToChecksum(entry);
-        fetched = at + entry.storedBytes() == fetched.length ? NOTHING : fetched;
+        if (at + entry.storedBytes() == fetched.length() || nextBlock == blocks.size()) {
+            fetched.release();
+            fetched = Fetched.NOTHING;
+        }
         unread = new ByteReader(raw, entry.rawBytes());
         decode();
         if (decoded.compareKey(announced) != 0) {
@@ -240,18 +252,18 @@ final class SectionReader implements VersionSource {
         return end;
     }
 
-    private byte[] read(int first, int end) {
+    private Fetched read(int first, int end) {
         long offset = blocks.get(first).offset();
         int length = (int) (blocks.get(end - 1).end() - offset);
         return Downloads.checked(name, () -> read(file, offset, length), () -> read(file.uncached(), offset, length));
     }
 
-    private byte[] read(FileBytes from, long offset, int length) {
-        byte[] bytes = from.read(offset, length);
+    private Fetched read(FileBytes from, long offset, int length) {
+        Fetched bytes = from.fetch(offset, length);
         if (bytes == null) {
             throw ArchiveException.missing(name);
         }
-        if (bytes.length != length) {
+        if (bytes.length() != length) {
             throw ArchiveException.truncated(name);
         }
         return bytes;

@@ -99,6 +99,43 @@ class S3AnswersTest {
                 .isEqualTo(meaning);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "206, bytes 2-4/9, cde, 1",
+        "206, bytes 0-2/9, abc, 2",
+        "206, bytes 2-3/9, cd, 2",
+        "200, '', abcdefghi, 2",
+        "403, '', '', 2",
+        "404, '', '', 2",
+        "503, '', '', 2"
+    })
+    void aReadThatPassesTheSdkByTakesOnlyTheBytesThatItAskedFor(int status, String range, String body, int tries) {
+        List<Boolean> bySdk = new CopyOnWriteArrayList<>();
+        handler = exchange -> {
+            bySdk.add(exchange.getRequestHeaders().containsKey("amz-sdk-invocation-id"));
+            exchange.getResponseHeaders().add("Content-Range", bySdk.getLast() ? "bytes 2-4/9" : range);
+            answer(exchange, bySdk.getLast() ? 206 : status, bySdk.getLast() ? "cde" : body);
+        };
+
+        for (int read = 0; read < 2; read++) {
+            assertThat(destination.read("data/a/file", 2, 3)).asString(UTF_8).isEqualTo("cde");
+        }
+        assertThat(bySdk).isEqualTo(List.of(true, false, true).subList(0, 1 + tries));
+    }
+
+    @Test
+    void aStoreThatAcceptsOnlyTheSdksReadsSoonGetsNoOthers() {
+        handler = exchange -> {
+            boolean bySdk = exchange.getRequestHeaders().containsKey("amz-sdk-invocation-id");
+            answer(exchange, bySdk ? 206 : 403, "x");
+        };
+
+        for (int read = 0; read < 20; read++) {
+            assertThat(destination.read("data/a/file", 0, 1)).hasSize(1);
+        }
+        assertThat(requests).hasValue(23);
+    }
+
     @Test
     void credentialsThatCannotBeFetchedMayComeBack() {
         AwsCredentialsProvider unreachable = () -> {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,6 +83,21 @@ class S3DestinationTest extends DestinationContract {
         proxy.heal();
         assertThat(destination.list("data/a")).containsExactly("retried");
         assertThat(destination.read("data/a/retried", 0, CONTENT.length + 1)).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void theStoreAcceptsTheSignatureOfAReadThatPassesTheSdkBy() {
+        destination.put("data/a/file", List.of(CONTENT));
+        S3Location location = S3Location.parse(uri);
+        S3Clients clients = clients(location);
+        S3Shortcut shortcut = clients.newShortcut();
+        String key = location.prefix() + "data/a/file";
+        try (S3Client s3 = clients.forCalls(shortcut)) {
+            s3.getObjectAsBytes(get -> get.bucket(location.bucket()).key(key).range("bytes=0-0"));
+
+            Fetched read = shortcut.tryRead(key, 0, CONTENT.length + 1, Fetched::exactly, _ -> {});
+            assertThat(Objects.requireNonNull(read).array()).isEqualTo(CONTENT);
+        }
     }
 
     @Test

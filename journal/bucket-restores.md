@@ -1,0 +1,42 @@
+# A chain from a bucket, as fast as a full from a folder
+
+## The problem
+
+A day's encrypted chain, from a bucket that takes 30 ms a request, restored in twice the time of a full from a folder. The aim was 25% more. [Earlier passes](restore-speed.md#from-a-bucket) had cut
+the number of requests and gained little time, and blamed the 25 backups that each extent opens.
+
+## Method
+
+Three nodes on two shared cores gave only noise: parcels timed out, and each detour opened the chain again. So a small program did what one lane does. It read 1 GB in four extents with 52 MiB for
+fetched bytes, and packed parcels, on a 2 GiB heap under ZGC. The chain was a full of 2 GB in 260 files, and 24 incrementals that change 12% of the keys. The bucket was that of `bench/restores`.
+The machine was full, and its speed varied by a third. Each build had one process, with four or five passes.
+
+That showed the cause at once. The lane worked for 1.8 s a GB and took 6.5. **It waited for the full, and not for the incrementals:** one request was under way at a time, so it got one file for each round trip.
+Files are 8 MiB at most, and under 4 from a node with a heap of 1 GiB.
+
+## What each change gained
+
+Each row adds one change. Times are of the passes after the first.
+
+| For a GB | Seconds | CPU-seconds of the fetching threads, over all passes | GB allocated |
+|---|---|--:|--:|
+| Before | 7.6, 7.9, 6.6, 6.4 | 3.0 | 0.81 |
+| Up to eight requests under way, within the same memory. The full also gets what incrementals leave of their shares | 3.6, 3.6, 2.9 | Not profiled | 0.81 |
+| Reads of data files use only the SDK's signer and HTTP client | 3.6, 3.4, 2.8 | 2.3 | 0.79 |
+| Large arrays are used again | 3.3, 3.1, 3.3 | 2.0 | 0.34 |
+
+From a folder, reusing arrays took the reading of files from 0.43 CPU-seconds a GB to 0.22, and the garbage from 0.59 GB to 0.13. Most of that was zeroing, and faults in heap pages that a new process had never touched.
+
+- **Requests under way.** A stretch is planned, which may read a catalog or an index, and then fetched. Plans are made one at a time and fetches side by side. No byte more is held than before: an incremental that has
+  planned its last stretch gives up the rest of its share, and only then may the full take it. The number of requests is unchanged, at 474.
+- **The SDK** took 3.8 ms of CPU for a request, and its signer and client alone take 1.8. Both are cold figures, and a node makes too few requests to warm them soon. The shortcut copies the address and region from a read of the
+  SDK's, and leaves every unexpected answer to it. A failure therefore costs one more request, and a store that hangs 15 s more, once.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Keep a chain open from one extent to the next | A node's extents are seldom neighbours, and catalogs and indexes are shared already |
+| An HTTP client and a signer of our own | About 1.5 ms a request more, but proxies, certificates and credentials would be set up twice |
+| Fewer readings of the collection's log before the first row. One timeline had about 50 round trips in a row, 33 of them for the log | It is 1.5 s at any size. Each reading guards against another collection at the same place, so it cannot simply be cached |
+| Keeping C2 away from the SDK and Jackson | They were 13% of its time. The rest was spread over the whole node |
