@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -26,6 +27,8 @@ public final class Vouching {
     /** By now no status counts this node any more, and a peer that was stopped on the word of one is missed. */
     private static final long NOTICE_NANOS = Duration.ofSeconds(5).toNanos();
 
+    private static final int REVIEWED_PER_TICK_MAX = 2048;
+
     final int self;
     final DiskCheck check;
     final Lockouts lockouts;
@@ -36,7 +39,7 @@ public final class Vouching {
     private final Runnable onSettled;
     private final long startNanos;
     private final Map<Long, Probation> replicas = new LinkedHashMap<>();
-    private final Map<Long, Probation> unsettled = new LinkedHashMap<>();
+    private final SequencedMap<Long, Probation> unsettled = new LinkedHashMap<>();
     private final Set<Integer> callers = new TreeSet<>();
     private PeerNews news = PeerNews.NONE;
     private List<Integer> allNodes = List.of();
@@ -123,10 +126,10 @@ public final class Vouching {
     }
 
     public void tick() {
-        unsettled.values().removeIf(Probation::isSettled);
+        reviewSome();
         boolean awaitsBirths = unborn.awaitsBirths();
         if (diskInDoubt || !allLetIn) {
-            allLetIn |= unsettled.values().stream().allMatch(Probation::isOver);
+            allLetIn = allLetIn || unsettled.values().stream().allMatch(Probation::isOver);
             if (unsettled.isEmpty() && !(diskInDoubt && awaitsBirths)) {
                 diskInDoubt = false;
                 settlementDue = true;
@@ -150,6 +153,18 @@ public final class Vouching {
             unaccusedNanos = loop.nanoTime();
         }
         check.review();
+    }
+
+    /** They take turns. A replica that gets a message does not wait for its turn. */
+    private void reviewSome() {
+        for (int left = Math.min(unsettled.size(), REVIEWED_PER_TICK_MAX); left > 0; left--) {
+            Map.Entry<Long, Probation> next = unsettled.firstEntry();
+            if (next.getValue().isSettled()) {
+                unsettled.remove(next.getKey());
+            } else {
+                unsettled.putLast(next.getKey(), next.getValue());
+            }
+        }
     }
 
     /** Whether a range could stop if this node went now. A range's only voter has caught up with nobody. */
