@@ -2,7 +2,10 @@
 
 import contextlib
 import http.server
+import multiprocessing
+import os
 import re
+import signal
 import threading
 import time
 import urllib.parse
@@ -11,6 +14,8 @@ from pathlib import Path
 from xml.sax.saxutils import escape
 
 ENVIRONMENT = {"AWS_ACCESS_KEY_ID": "none", "AWS_SECRET_ACCESS_KEY": "none", "AWS_EC2_METADATA_DISABLED": "true"}
+# One Python process answers about 250 requests a second on a busy machine, and then takes five times its delay.
+PROCESSES = 8
 
 
 class SlowBucket(http.server.ThreadingHTTPServer):
@@ -18,29 +23,66 @@ class SlowBucket(http.server.ThreadingHTTPServer):
 
     def __init__(self, folder: Path, delay_seconds: float, takes_holds: bool) -> None:
         super().__init__(("127.0.0.1", 0), _Handler)
-        self.folder, self.delay_seconds, self.requests = folder.resolve(), delay_seconds, 0
-        self.takes_holds = takes_holds
+        self.folder, self.delay_seconds, self.takes_holds = folder.resolve(), delay_seconds, takes_holds
         self.uri = f"s3://backups?endpoint=http://127.0.0.1:{self.server_port}"
+        self._reads_and_seconds = multiprocessing.Array("d", 2)
+
+    @property
+    def requests(self) -> int:
+        return int(self._reads_and_seconds[0])
+
+    @property
+    def mean_delay_ms(self) -> int:
+        """What reads really waited for the start of their answers, once they were parsed."""
+        return round(1000 * self._reads_and_seconds[1] / max(1, self.requests))
+
+    def count_read(self, seconds: float) -> None:
+        with self._reads_and_seconds.get_lock():
+            self._reads_and_seconds[0] += 1
+            self._reads_and_seconds[1] += seconds
 
 
 @contextlib.contextmanager
 def serving(folder: Path, delay_seconds: float, takes_holds: bool = False) -> Iterator[SlowBucket]:
     with SlowBucket(folder, delay_seconds, takes_holds) as bucket:
-        threading.Thread(target=bucket.serve_forever, daemon=True).start()
+        lifeline, held = os.pipe()
+        children = [_fork_server(bucket, lifeline, held) for _ in range(PROCESSES)]
+        os.close(lifeline)
         try:
             yield bucket
         finally:
-            bucket.shutdown()
+            os.close(held)
+            for child in children:
+                os.kill(child, signal.SIGKILL)
+                os.waitpid(child, 0)
+
+
+def _fork_server(bucket: SlowBucket, lifeline: int, held: int) -> int:
+    """The child ends with its parent, whose end of the pipe then closes."""
+    if child := os.fork():
+        return child
+    try:
+        os.close(held)
+        threading.Thread(target=bucket.serve_forever, daemon=True).start()
+        os.read(lifeline, 1)
+    finally:
+        os._exit(0)
 
 
 class _Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
     server: SlowBucket
+    asked_at: float
 
     def handle(self) -> None:
         with contextlib.suppress(ConnectionError):
             super().handle()
+
+    def send_response(self, code: int, message: str | None = None) -> None:
+        if self.command == "GET":
+            self.server.count_read(time.monotonic() - self.asked_at)
+        super().send_response(code, message)
 
     def log_message(self, *_: object) -> None:
         pass
@@ -56,12 +98,12 @@ class _Handler(http.server.BaseHTTPRequestHandler):
     do_POST = do_DELETE = do_PUT
 
     def do_GET(self) -> None:
-        self.server.requests += 1
+        self.asked_at = time.monotonic()
         time.sleep(self.server.delay_seconds)
         url = urllib.parse.urlsplit(self.path)
         query = dict(urllib.parse.parse_qsl(url.query))
         name = query.get("prefix", urllib.parse.unquote(url.path).removeprefix("/backups").lstrip("/"))
-        path = (self.server.folder / name).resolve()
+        path = Path(os.path.normpath(self.server.folder / name))
         if not path.is_relative_to(self.server.folder):
             self._refuse(403, "AccessDenied")
         elif "list-type" in query:
