@@ -41,6 +41,8 @@ def measure_in_turns(options: argparse.Namespace, scratch: Path) -> list[Figures
     clusters = [RealSize(options, index, home, scratch, probes) for index in range(len(options.variant))]
     if not options.addr:
         require_disk(options, home, sum(not cluster.is_kept() for cluster in clusters))
+    # What a build has left in the page cache would otherwise flood the disk in some window, minutes from now.
+    os.sync()
     rows: list[Figures] = []
     with contextlib.ExitStack() as running:
         for cluster in clusters:
