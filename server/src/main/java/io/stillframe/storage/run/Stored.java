@@ -67,7 +67,9 @@ public final class Stored {
     }
 
     public Version find(Key key, long hash, long asOf) {
-        return finish(lookUp(key, hash, asOf), key);
+        Lookup lookup = lookUp(key, hash, asOf);
+        RunSieve.sift(List.of(lookup));
+        return finish(lookup, key);
     }
 
     /** Begins a search of the runs. Reads nothing. */

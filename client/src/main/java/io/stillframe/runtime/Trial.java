@@ -1,0 +1,63 @@
+package io.stillframe.runtime;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+
+/** Switches of designs on trial: -Dsf.NAME=N, or NAME=N,... in the file -Dsf.knobs, which is read again and again. */
+public final class Trial {
+    /** 1: a network loop reads its own gets from the disk. 2: it reads the other threads' too. */
+    public static volatile int own;
+
+    /** 1: questions and answers share Raft's connection. */
+    public static volatile int lane;
+
+    /** 1: a connection is flushed when its loop has no other task. */
+    public static volatile int tail;
+
+    /** 1: one-way links delay TCP's acknowledgements. */
+    public static volatile int ack;
+
+    /** 1: the gets of a turn ask the filters side by side. */
+    public static volatile int x;
+
+    public static volatile int y;
+
+    static {
+        read("");
+        String file = System.getProperty("sf.knobs");
+        if (file != null) {
+            Thread.ofPlatform().name("trial").daemon().start(() -> {
+                while (true) {
+                    try {
+                        read(Files.readString(Path.of(file)).strip());
+                    } catch (IOException | RuntimeException e) {
+                        read("");
+                    }
+                    LockSupport.parkNanos(100_000_000);
+                }
+            });
+        }
+    }
+
+    private Trial() {}
+
+    private static void read(String text) {
+        Map<String, Integer> set = new HashMap<>();
+        for (String word : text.split(",", -1)) {
+            String[] parts = word.split("=", -1);
+            if (parts.length == 2) {
+                set.put(parts[0], Integer.valueOf(parts[1]));
+            }
+        }
+        own = set.getOrDefault("own", Integer.getInteger("sf.own", 0));
+        lane = set.getOrDefault("lane", Integer.getInteger("sf.lane", 0));
+        tail = set.getOrDefault("tail", Integer.getInteger("sf.tail", 0));
+        ack = set.getOrDefault("ack", Integer.getInteger("sf.ack", 0));
+        x = set.getOrDefault("x", Integer.getInteger("sf.x", 0));
+        y = set.getOrDefault("y", Integer.getInteger("sf.y", 0));
+    }
+}
