@@ -1,7 +1,5 @@
 package io.stillframe.net;
 
-import io.stillframe.runtime.Trial;
-import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,9 +35,6 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
     private final @Nullable Function<Connection, Network.Receiver> acceptor;
     private final AtomicBoolean flushPending = new AtomicBoolean();
     private final Runnable flush = this::flush;
-    private final Runnable lateFlush = this::flushLate;
-    private int frameCount;
-    private boolean moved;
     private volatile NettyLoop loop;
     private volatile boolean closing;
     private volatile Bearer peer = Role.READ;
@@ -149,9 +144,6 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
             return;
         }
         heard = true;
-        if (moved && Trial.ack > 0 && (frameCount++ & 63) == 0 && channel != null) {
-            Transport.delayAcks(channel);
-        }
         try {
             receiver.onFrame(frame);
         } catch (Throwable failure) {
@@ -254,11 +246,7 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
     /** Even on the loop the flush is a separate task, so that everything sent meanwhile shares one system call. */
     private void requestFlush() {
         if (!flushPending.get() && flushPending.compareAndSet(false, true)) {
-            if (Trial.tail > 0 && loop.inLoop()) {
-                ((SingleThreadEventLoop) loop.eventLoop()).executeAfterEventLoopIteration(lateFlush);
-            } else {
-                onLoop(flush);
-            }
+            onLoop(flush);
         }
     }
 
@@ -278,20 +266,6 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
         if (unregistered.isOpen()) {
             target.eventLoop().register(unregistered);
             loop = target;
-            moved = true;
-        }
-    }
-
-    private void flushLate() {
-        if (!loop.inLoop()) {
-            onLoop(flush);
-            return;
-        }
-        flushPending.set(false);
-        if (ended) {
-            queue.discard();
-        } else if (established && channel != null && queue.writeTo(channel) && channel.isWritable()) {
-            onLoop(flush);
         }
     }
 

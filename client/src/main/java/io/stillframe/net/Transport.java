@@ -1,19 +1,5 @@
 package io.stillframe.net;
 
-import io.netty.channel.IoEvent;
-import io.netty.channel.IoRegistration;
-import io.netty.channel.epoll.Native;
-import io.netty.channel.epoll.EpollIoHandle;
-import io.netty.channel.epoll.EpollIoOps;
-import io.netty.channel.unix.FileDescriptor;
-import io.netty.channel.uring.IoUring;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringBufferRingConfig;
-import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringSocketChannel;
-import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -47,34 +33,7 @@ public final class Transport {
     /** Netty's default lets a busy task queue keep timers and sockets waiting for a second, as long as a lease. */
     private static final long TASK_QUANTUM_MILLIS = 1;
 
-    private static final boolean URING = Boolean.getBoolean("sf.uring");
-
     private Transport() {}
-
-    private static IoHandlerFactory uring() {
-        IoUring.ensureAvailability();
-        IoUringIoHandlerConfig config = new IoUringIoHandlerConfig();
-        config.setBufferRingConfig(IoUringBufferRingConfig.builder()
-                .bufferGroupId((short) 1)
-                .bufferRingSize((short) 256)
-                .batchSize(64)
-                .allocator(new IoUringFixedBufferRingAllocator(16 << 10))
-                .build());
-        return IoUringIoHandler.newFactory(config.setSingleIssuer(true));
-    }
-
-    public static <C extends Channel> C tuned(C channel) {
-        if (URING) {
-            channel.config().setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 1);
-        }
-        return channel;
-    }
-
-    static void delayAcks(Channel channel) {
-        if (channel instanceof EpollSocketChannel socket) {
-            socket.config().setTcpQuickAck(false);
-        }
-    }
 
     static EventLoopGroup newLoops(String name, int threads, LongSupplier pollGapNanos) {
         ThreadFactory factory = new DefaultThreadFactory(name, true) {
@@ -83,7 +42,7 @@ public final class Transport {
                 return new MarkedThread(task, threadName);
             }
         };
-        IoHandlerFactory io = URING ? uring() : EPOLL ? LastingEpoll.newFactory() : NioIoHandler.newFactory();
+        IoHandlerFactory io = EPOLL ? LastingEpoll.newFactory() : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(threads, factory, io) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... unused) {
@@ -93,7 +52,7 @@ public final class Transport {
     }
 
     static SocketChannel newChannel() {
-        return URING ? tuned(new IoUringSocketChannel()) : EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+        return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
     static long resentPackets(Channel channel) {
@@ -103,7 +62,7 @@ public final class Transport {
     }
 
     public static ServerChannel newServerChannel() {
-        return URING ? new IoUringServerSocketChannel() : EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
     private static final class RestingLoop extends SingleThreadIoEventLoop {
@@ -150,7 +109,6 @@ public final class Transport {
 
     private static final class MarkedThread extends FastThreadLocalThread implements LoopThread {
         private Executor loop = Runnable::run;
-        private final boolean servesClients = EPOLL && !URING && getName().startsWith("network");
 
         MarkedThread(Runnable task, String name) {
             super(task, name);
@@ -159,34 +117,6 @@ public final class Transport {
         @Override
         public void enqueue(Runnable task) {
             loop.execute(task);
-        }
-
-        @Override
-        public boolean servesClients() {
-            return servesClients;
-        }
-
-        @Override
-        public int newSignal(Runnable task) {
-            FileDescriptor signal = Native.newEventFd();
-            EpollIoHandle handle = new EpollIoHandle() {
-                @Override
-                public FileDescriptor fd() {
-                    return signal;
-                }
-
-                @Override
-                public void handle(IoRegistration registration, IoEvent event) {
-                    task.run();
-                }
-
-                @Override
-                public void close() throws Exception {
-                    signal.close();
-                }
-            };
-            ((IoEventLoop) loop).register(handle).getNow().submit(EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLET));
-            return signal.intValue();
         }
     }
 }

@@ -19,9 +19,4 @@ public interface LoopThread {
     }
 
     void enqueue(Runnable task);
-
-    /** On the loop. An eventfd, after each write to which the loop runs the task. */
-    int newSignal(Runnable task);
-
-    boolean servesClients();
 }

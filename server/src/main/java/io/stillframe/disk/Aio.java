@@ -53,7 +53,6 @@ final class Aio implements AutoCloseable {
     private final long context;
     private int preparedCount;
     private int inFlight;
-    int signal = -1;
 
     /** The numbers of the system calls. */
     private record Calls(int setup, int destroy, int submit, int getEvents) {
@@ -113,8 +112,6 @@ final class Aio implements AutoCloseable {
         requests.set(JAVA_LONG, at + REQUEST_BUFFER, bufferAddress);
         requests.set(JAVA_LONG, at + REQUEST_LENGTH, length);
         requests.set(JAVA_LONG, at + REQUEST_OFFSET, offset);
-        requests.set(JAVA_INT, at + 56, signal < 0 ? 0 : 1);
-        requests.set(JAVA_INT, at + 60, Math.max(signal, 0));
         prepareAgain(slot);
     }
 
@@ -144,7 +141,7 @@ final class Aio implements AutoCloseable {
             return;
         }
         timeout.setAtIndex(JAVA_LONG, 1, nanos);
-        long count = call(calls.getEvents(), context, nanos == 0 ? 0 : inFlight, slots, events.address(), timeout.address());
+        long count = call(calls.getEvents(), context, inFlight, slots, events.address(), timeout.address());
         if (count != -EINTR) {
             check("io_getevents", count);
         }

@@ -101,18 +101,6 @@ public final class AsyncReader implements AutoCloseable {
         }
     }
 
-    public void signal(int descriptor) {
-        aio.signal = descriptor;
-    }
-
-    public void submit() {
-        aio.submit(results);
-    }
-
-    public void reapEnded() throws IOException {
-        aio.reap(0, results);
-    }
-
     /** Waits for the reads in flight, and declines them. */
     @Override
     public void close() throws IOException {

@@ -79,7 +79,7 @@ final class NettyNetwork implements ServerNetwork {
         ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
         Lobby lobby = new Lobby(clientsMax);
         ServerBootstrap bootstrap = serverBootstrap().childHandler(initializer(channel -> {
-            channels.add(Transport.tuned(channel));
+            channels.add(channel);
             lobby.enter(channel);
             if (tls != null) {
                 channel.pipeline().addLast(tls.newServerHandler(channel, ClientAuth.REQUIRE));

@@ -53,7 +53,7 @@ final class Incarnation {
     Incarnation(NodeOptions options, Endpoints endpoints, DataDirectory directory, NodeConfig.Listener listener) {
         Tls tls = options.certsDir() == null ? null : Tls.load(options.certsDir(), Role.NODE);
         int networkThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, NETWORK_THREADS_MAX);
-        NettyEnvironment environment = new NettyEnvironment(Integer.getInteger("sf.net", networkThreads), tls, cause -> halt(directory, cause));
+        NettyEnvironment environment = new NettyEnvironment(networkThreads, tls, cause -> halt(directory, cause));
         AuditFile audit = new AuditFile(options.auditLog(), options.dir().resolve("audit.pending"));
         Guard guard = new Guard(audit, tls != null);
         if (tls != null) {

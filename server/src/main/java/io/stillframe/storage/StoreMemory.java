@@ -36,6 +36,6 @@ record StoreMemory(StoreSizes sizes, long engineBytes, long pageCacheBytes) {
                 new StoreSizes(offHeap - engineBytes, indexBytes, tableBytes, SEGMENT_BYTES, BLOCK_BYTES, RUNS_WANTED);
         // A heap seldom reaches its limit on a machine that is short of memory.
         long pageCacheBytes = Math.max(machineBytes / 16, machineBytes - node.heapBytes() - offHeap - RUNTIME_BYTES);
-        return new StoreMemory(sizes, engineBytes, Long.getLong("sf.pagecache", pageCacheBytes >> 20) << 20);
+        return new StoreMemory(sizes, engineBytes, pageCacheBytes);
     }
 }

@@ -1,6 +1,5 @@
 package io.stillframe.range.peer;
 
-import io.stillframe.runtime.Trial;
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.Tuning;
 import io.stillframe.protocol.ByteWriter;
@@ -77,8 +76,7 @@ public final class Outbox {
 
     /** Sends a message at once, apart from the batches. */
     public void sendNow(int node, Lane lane, PeerMessage message) {
-        boolean shares = Trial.lane > 0 && message instanceof PeerMessage.OfConfirmation;
-        sendNow(node, shares ? Lane.RAFT : lane, List.of(message));
+        sendNow(node, lane, List.of(message));
     }
 
     synchronized void sendNow(int node, Lane lane, List<PeerMessage> messages) {

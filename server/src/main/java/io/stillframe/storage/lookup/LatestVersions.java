@@ -1,8 +1,5 @@
 package io.stillframe.storage.lookup;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.stillframe.storage.run.RunSieve;
 import io.stillframe.disk.AsyncReader;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -72,8 +69,6 @@ public final class LatestVersions {
         private final long ticket;
         private final Layers layers;
         private @Nullable Lookup lookup;
-        private @Nullable Version inMemory;
-        private boolean hasBegun;
 
         private Get(Key key) {
             this.key = key;
@@ -86,28 +81,18 @@ public final class LatestVersions {
         /** Goes on as far as it can without waiting. Null if something has to be read. */
         @Nullable
         Version advance() {
-            if (!hasBegun) {
-                List<Lookup> own = new ArrayList<>(1);
-                begin(own);
-                RunSieve.sift(own);
-            }
             if (lookup == null) {
-                return inMemory;
+                if (layers.bypassesCache(key)) {
+                    return null;
+                }
+                Version version = inMemory(layers, key, hash, null);
+                if (version != null) {
+                    return version;
+                }
+                demand.onLookup();
+                lookup = layers.stored().lookUp(key, hash, Long.MAX_VALUE);
             }
             return lookup.advance() ? finishLookup(lookup) : null;
-        }
-
-        /** Asks memory, and adds its search of the runs to the list if it needs one. */
-        void begin(List<Lookup> toSift) {
-            hasBegun = true;
-            if (!layers.bypassesCache(key)) {
-                inMemory = inMemory(layers, key, hash, null);
-                if (inMemory == null) {
-                    demand.onLookup();
-                    lookup = layers.stored().lookUp(key, hash, Long.MAX_VALUE);
-                    toSift.add(lookup);
-                }
-            }
         }
 
         /** Has the queue read what it lacks, for {@link #supply}. A key of an unflushed parcel or clear is declined. */

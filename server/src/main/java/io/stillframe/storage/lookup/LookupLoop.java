@@ -1,10 +1,5 @@
 package io.stillframe.storage.lookup;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.stillframe.storage.run.RunSieve;
-import io.stillframe.runtime.Trial;
-import io.stillframe.storage.run.Lookup;
 import io.stillframe.disk.AsyncReader;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.protocol.Version;
@@ -106,29 +101,18 @@ final class LookupLoop {
         }
         ReadQueue queue = reads;
         int handled = underWay;
-        List<Task> tasks = new ArrayList<>();
         for (; handled < DEPTH && !arrived.isEmpty(); handled++) {
             if (queue == null) {
                 declined.accept(arrived.remove());
             } else {
-                tasks.add(new Task(arrived.remove(), queue));
+                new Task(arrived.remove(), queue).goOn(null);
             }
         }
-        begin(tasks);
         if (queue != null) {
             queue.exchange(SLEEP_NANOS_MAX);
         }
         supported = queue != null && queue.isSupported();
         return handled - underWay;
-    }
-
-    private void begin(List<Task> tasks) {
-        if (Trial.x > 0) {
-            List<Lookup> lookups = new ArrayList<>(tasks.size());
-            tasks.forEach(task -> task.get.begin(lookups));
-            RunSieve.sift(lookups);
-        }
-        tasks.forEach(task -> task.goOn(null));
     }
 
     /** A get that is under way. */

@@ -1,9 +1,5 @@
 package io.stillframe.storage.lookup;
 
-import io.stillframe.runtime.Trial;
-import io.stillframe.runtime.LoopThread;
-import java.util.concurrent.CopyOnWriteArrayList;
-import static java.util.Objects.requireNonNull;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -40,9 +36,6 @@ public final class Lookups implements AutoCloseable {
     private final StoreThreads threads;
     private final Executor waitingThreads;
     private final List<LookupLoop> loops;
-    private final SegmentFolder folder;
-    private final ThreadLocal<@Nullable OwnLookups> own = new ThreadLocal<>();
-    private final List<OwnLookups> owners = new CopyOnWriteArrayList<>();
 
     record Request(
             Key key,
@@ -53,7 +46,6 @@ public final class Lookups implements AutoCloseable {
     public Lookups(LatestVersions versions, SegmentFolder folder, StoreThreads threads) {
         this.versions = versions;
         this.threads = threads;
-        this.folder = folder;
         this.waitingThreads = new ReadBatcher(threads.newReaders(WAITING_THREADS), threads::nanoTime);
         this.loops = Stream.generate(() -> new LookupLoop(versions, folder, threads, this::startOnWaitingThread))
                 .limit(LOOPS)
@@ -71,24 +63,6 @@ public final class Lookups implements AutoCloseable {
     }
 
     void start(Request request) {
-        if (Trial.own > 0 && Thread.currentThread() instanceof LoopThread loop && loop.servesClients()) {
-            OwnLookups mine = own.get();
-            if (mine == null) {
-                mine = new OwnLookups(
-                        loop, versions, requireNonNull(folder.newReadQueue(OwnLookups.DEPTH)), threads, this::share);
-                own.set(mine);
-                owners.add(mine);
-            }
-            mine.add(request);
-        } else if (Trial.own > 1 && !owners.isEmpty()) {
-            OwnLookups other = owners.get((int) ((System.nanoTime() >>> 21) % owners.size()));
-            other.loop.enqueue(() -> other.add(request));
-        } else {
-            share(request);
-        }
-    }
-
-    private void share(Request request) {
         LookupLoop best = null;
         for (LookupLoop loop : loops) {
             if (!loop.isSupported()) {

@@ -34,25 +34,6 @@ record DiskReadQueue(AsyncReader reader, PageCachePolicy policy, OpenFiles files
     }
 
     @Override
-    public void signal(int descriptor) {
-        reader.signal(descriptor);
-    }
-
-    @Override
-    public void submit() {
-        reader.submit();
-    }
-
-    @Override
-    public void reapEnded() {
-        try {
-            reader.reapEnded();
-        } catch (IOException e) {
-            throw new DiskFailureException(e.toString(), e);
-        }
-    }
-
-    @Override
     public boolean isSupported() {
         return reader.isSupported();
     }

@@ -79,15 +79,6 @@ final class IndexPage {
         return RibbonFilter.touch(bytes, filterAt, filterHeader, hash);
     }
 
-    /** See {@link RunSieve}. */
-    int touchSeparators() {
-        int sum = 0;
-        for (int at = 0; at < Math.min(filterAt, 16 * 64); at += 64) {
-            sum += bytes[at];
-        }
-        return sum;
-    }
-
     int blocks() {
         return Separators.count(bytes, 0);
     }

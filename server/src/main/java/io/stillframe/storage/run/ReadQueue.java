@@ -10,12 +10,6 @@ public interface ReadQueue extends AutoCloseable {
     /** Starts the batch, waits until no read is in flight or this part of a second has passed, and tells the receivers. */
     void exchange(int nanos);
 
-    default void signal(int descriptor) {}
-
-    default void submit() {}
-
-    default void reapEnded() {}
-
     /** False once it is known to decline everything. */
     boolean isSupported();
 

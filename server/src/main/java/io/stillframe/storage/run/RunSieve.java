@@ -13,104 +13,73 @@ import org.jspecify.annotations.Nullable;
  * Java has no other way to prefetch. It only rules runs out, and leaves every doubtful case to the lookup. See
  * journal/asynchronous-reads.md.
  */
-public final class RunSieve {
-    /** One of each for every run that may have a lookup's key. */
-    private final Lookup[] lookups;
-
-    private final int[] numbers;
-    private final Run[] runs;
+final class RunSieve {
+    private final List<Run> runs;
+    private final boolean[] mayHaveKey;
     private final @Nullable SegmentIndex[] roots;
     private final @Nullable IndexPage[] pages;
 
     /** The sum of what was touched. The compiler would drop loads whose values went nowhere. */
     private int touched;
 
-    private RunSieve(List<Lookup> all) {
-        int count = 0;
-        for (Lookup lookup : all) {
-            for (boolean may : lookup.mayHaveKey) {
-                count += may ? 1 : 0;
-            }
-        }
-        lookups = new Lookup[count];
-        numbers = new int[count];
-        runs = new Run[count];
-        roots = new SegmentIndex[count];
-        pages = new IndexPage[count];
-        int at = 0;
-        for (Lookup lookup : all) {
-            for (int run = 0; run < lookup.mayHaveKey.length; run++) {
-                if (lookup.mayHaveKey[run]) {
-                    lookups[at] = lookup;
-                    numbers[at] = run;
-                    runs[at++] = lookup.runs.get(run);
-                }
-            }
-        }
+    RunSieve(List<Run> runs, boolean[] mayHaveKey) {
+        this.runs = runs;
+        this.mayHaveKey = mayHaveKey;
+        this.roots = new SegmentIndex[runs.size()];
+        this.pages = new IndexPage[runs.size()];
     }
 
-    /** Rules out the runs that lack their keys, for lookups that have yet to advance. */
-    public static void sift(List<Lookup> lookups) {
-        if (!lookups.isEmpty()) {
-            RunSieve sieve = new RunSieve(lookups);
-            sieve.findRoots();
-            sieve.findPages();
-            sieve.askFilters();
-            lookups.getFirst().touched = sieve.touched;
-        }
+    /** Clears the marks of runs that lack the key. */
+    void sift(Cursor target, Edges.Sought key, long hash) {
+        findRoots(target, key);
+        findPages(target);
+        askFilters(hash);
     }
 
-    private void findRoots() {
-        for (Run run : runs) {
-            touched += run.touchEdges();
+    int touched() {
+        return touched;
+    }
+
+    private void findRoots(Cursor target, Edges.Sought key) {
+        for (int run = 0; run < roots.length; run++) {
+            touched += mayHaveKey[run] ? runs.get(run).touchEdges() : 0;
         }
-        for (int i = 0; i < runs.length; i++) {
-            Lookup lookup = lookups[i];
-            int slice = runs[i].lastSliceWith(lookup.target, lookup.key);
+        for (int run = 0; run < roots.length; run++) {
+            int slice = mayHaveKey[run] ? runs.get(run).lastSliceWith(target, key) : Run.NO_SLICE;
             if (slice == Run.NO_SLICE) {
-                lookup.mayHaveKey[numbers[i]] = false;
-            } else if (runs[i].liesWithin(lookup.key, slice)) {
-                roots[i] = runs[i].rootIfLoaded(slice);
+                mayHaveKey[run] = false;
+            } else if (runs.get(run).liesWithin(key, slice)) {
+                roots[run] = runs.get(run).rootIfLoaded(slice);
             }
         }
     }
 
-    private void findPages() {
-        for (SegmentIndex root : roots) {
-            touched += root == null ? 0 : root.pages();
-        }
+    private void findPages(Cursor target) {
         for (SegmentIndex root : roots) {
             touched += root == null ? 0 : root.touchSeparators();
         }
-        for (int i = 0; i < roots.length; i++) {
-            SegmentIndex root = roots[i];
-            int number = root == null ? -1 : root.pageOf(lookups[i].target);
+        for (int run = 0; run < roots.length; run++) {
+            SegmentIndex root = roots[run];
+            int number = root == null ? -1 : root.pageOf(target);
             if (root != null && number >= 0) {
-                pages[i] = root.cached[number];
+                pages[run] = root.cached[number];
             }
         }
     }
 
-    private void askFilters() {
+    private void askFilters(long hash) {
         for (IndexPage page : pages) {
             touched += page == null ? 0 : page.bytes.length;
         }
-        for (int i = 0; i < pages.length; i++) {
-            IndexPage page = pages[i];
-            touched += page == null ? 0 : page.touchFilter(lookups[i].hash);
+        for (IndexPage page : pages) {
+            touched += page == null ? 0 : page.touchFilter(hash);
         }
-        for (int i = 0; i < pages.length; i++) {
-            IndexPage page = pages[i];
+        for (int run = 0; run < pages.length; run++) {
+            IndexPage page = pages[run];
             if (page != null) {
                 page.markUsed();
-                if (!page.mayHold(lookups[i].hash)) {
-                    lookups[i].mayHaveKey[numbers[i]] = false;
-                    pages[i] = null;
-                }
+                mayHaveKey[run] = page.mayHold(hash);
             }
-        }
-        for (IndexPage page : pages) {
-            touched += page == null ? 0 : page.touchSeparators();
         }
     }
 }

@@ -67,9 +67,7 @@ public final class Stored {
     }
 
     public Version find(Key key, long hash, long asOf) {
-        Lookup lookup = lookUp(key, hash, asOf);
-        RunSieve.sift(List.of(lookup));
-        return finish(lookup, key);
+        return finish(lookUp(key, hash, asOf), key);
     }
 
     /** Begins a search of the runs. Reads nothing. */
