@@ -1,5 +1,8 @@
 package io.stillframe.storage.lookup;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.stillframe.storage.run.RunSieve;
 import io.stillframe.disk.AsyncReader;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -68,6 +71,7 @@ public final class LatestVersions {
         private final long hash;
         private final long ticket;
         private final Layers layers;
+        private @Nullable Version inMemory;
         private @Nullable Lookup lookup;
 
         private Get(Key key) {
@@ -78,19 +82,23 @@ public final class LatestVersions {
             this.layers = current.pin();
         }
 
+        /** Comes first. If memory lacks the key, it adds a search of the runs to those that are to be sifted. */
+        void askMemory(List<Lookup> unsifted) {
+            if (!layers.bypassesCache(key)) {
+                inMemory = inMemory(layers, key, hash, null);
+                if (inMemory == null) {
+                    demand.onLookup();
+                    lookup = layers.stored().lookUp(key, hash, Long.MAX_VALUE);
+                    unsifted.add(lookup);
+                }
+            }
+        }
+
         /** Goes on as far as it can without waiting. Null if something has to be read. */
         @Nullable
         Version advance() {
             if (lookup == null) {
-                if (layers.bypassesCache(key)) {
-                    return null;
-                }
-                Version version = inMemory(layers, key, hash, null);
-                if (version != null) {
-                    return version;
-                }
-                demand.onLookup();
-                lookup = layers.stored().lookUp(key, hash, Long.MAX_VALUE);
+                return inMemory;
             }
             return lookup.advance() ? finishLookup(lookup) : null;
         }
@@ -114,6 +122,9 @@ public final class LatestVersions {
         }
 
         private Version finish() {
+            List<Lookup> own = new ArrayList<>(1);
+            askMemory(own);
+            RunSieve.sift(own);
             Version version = advance();
             if (version != null) {
                 return version;

@@ -1,5 +1,9 @@
 package io.stillframe.storage.lookup;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.stillframe.storage.run.RunSieve;
+import io.stillframe.storage.run.Lookup;
 import io.stillframe.disk.AsyncReader;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.protocol.Version;
@@ -101,18 +105,28 @@ final class LookupLoop {
         }
         ReadQueue queue = reads;
         int handled = underWay;
+        List<Task> tasks = new ArrayList<>();
         for (; handled < DEPTH && !arrived.isEmpty(); handled++) {
             if (queue == null) {
                 declined.accept(arrived.remove());
             } else {
-                new Task(arrived.remove(), queue).goOn(null);
+                tasks.add(new Task(arrived.remove(), queue));
             }
         }
         if (queue != null) {
+            begin(tasks);
             queue.exchange(SLEEP_NANOS_MAX);
         }
         supported = queue != null && queue.isSupported();
         return handled - underWay;
+    }
+
+    /** They are sifted together, so that their waits for main memory overlap. */
+    private static void begin(List<Task> tasks) {
+        List<Lookup> unsifted = new ArrayList<>(tasks.size());
+        tasks.forEach(task -> task.get.askMemory(unsifted));
+        RunSieve.sift(unsifted);
+        tasks.forEach(task -> task.goOn(null));
     }
 
     /** A get that is under way. */

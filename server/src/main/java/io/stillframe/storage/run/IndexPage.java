@@ -79,6 +79,11 @@ final class IndexPage {
         return RibbonFilter.touch(bytes, filterAt, filterHeader, hash);
     }
 
+    /** See {@link RunSieve}. */
+    int touchSeparators() {
+        return Separators.touch(bytes, filterAt);
+    }
+
     int blocks() {
         return Separators.count(bytes, 0);
     }

@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 public final class Lookup {
     private static final ThreadLocal<BlockReader> READER = ThreadLocal.withInitial(BlockReader::new);
 
-    private final List<Run> runs;
-    private final boolean[] mayHaveKey;
+    final List<Run> runs;
+    final boolean[] mayHaveKey;
     private final int[] filterBits;
-    private final Cursor target;
-    private final Edges.Sought key;
-    private final long hash;
+    final Cursor target;
+    final Edges.Sought key;
+    final long hash;
 
-    @SuppressWarnings("unused") // Only so that the sieve's loads are made.
-    private final int touched;
+    /** Only so that the {@link RunSieve}'s loads are made. */
+    int touched;
 
     private int runNumber;
     private int sliceNumber = Run.NO_SLICE;
@@ -75,9 +75,6 @@ public final class Lookup {
         this.key = Edges.Sought.of(target.key());
         this.hash = hash;
         this.runNumber = runs.size();
-        RunSieve sieve = new RunSieve(runs, mayHaveKey);
-        sieve.sift(target, key, hash);
-        this.touched = sieve.touched();
     }
 
     /** Goes on as far as it can without reading, and returns whether it has ended. */

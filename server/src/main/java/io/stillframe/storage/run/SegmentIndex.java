@@ -39,8 +39,6 @@ final class SegmentIndex {
     private static final int NEWEST = 24;
     private static final int ENTRY_BYTES = 32;
 
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final int TOUCHED_BYTES_MAX = 8 * CACHE_LINE_BYTES;
 
     private final byte[] bytes;
     private final Segment segment;
@@ -103,11 +101,7 @@ final class SegmentIndex {
 
     /** See {@link RunSieve}. */
     int touchSeparators() {
-        int sum = cached.length;
-        for (int at = 0; at < Math.min(entriesAt, TOUCHED_BYTES_MAX); at += CACHE_LINE_BYTES) {
-            sum += bytes[at];
-        }
-        return sum;
+        return Separators.touch(bytes, entriesAt);
     }
 
     int pages() {

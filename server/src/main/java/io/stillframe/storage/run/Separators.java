@@ -29,6 +29,8 @@ final class Separators {
     private static final int ALONE = 2;
     private static final int FLAG_BITS = 2;
     private static final int EXACT_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int TOUCHED_BYTES_MAX = 16 * CACHE_LINE_BYTES;
 
     private Separators() {}
 
@@ -39,6 +41,15 @@ final class Separators {
     /** Where whatever follows them starts. */
     static int end(byte[] array, int at) {
         return suffixAt(array, at, count(array, at));
+    }
+
+    /** Loads the start of an array that has them, up to here. See {@link RunSieve}. */
+    static int touch(byte[] array, int end) {
+        int sum = 0;
+        for (int at = 0; at < Math.min(end, TOUCHED_BYTES_MAX); at += CACHE_LINE_BYTES) {
+            sum += array[at];
+        }
+        return sum;
     }
 
     /**

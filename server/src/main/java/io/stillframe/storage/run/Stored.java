@@ -67,10 +67,12 @@ public final class Stored {
     }
 
     public Version find(Key key, long hash, long asOf) {
-        return finish(lookUp(key, hash, asOf), key);
+        Lookup lookup = lookUp(key, hash, asOf);
+        RunSieve.sift(List.of(lookup));
+        return finish(lookup, key);
     }
 
-    /** Begins a search of the runs. Reads nothing. */
+    /** Begins a search of the runs, which is quicker after a {@link RunSieve}. Reads nothing. */
     public Lookup lookUp(Key key, long hash, long asOf) {
         int holding = recentKeys.holding(hash);
         boolean[] mayHaveKey = new boolean[generations.length];
