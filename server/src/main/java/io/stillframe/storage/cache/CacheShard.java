@@ -94,6 +94,10 @@ final class CacheShard {
         return null;
     }
 
+    int touch(long hash) {
+        return (int) index.getAtIndex(JAVA_LONG, set(hash));
+    }
+
     /** A number that differs after any change to the key. Changes to the shard's other keys move it too. */
     long ticket() {
         return changes.get();

@@ -26,6 +26,11 @@ public final class LatestCache {
         return shard(hash).get(key, hash);
     }
 
+    /** Loads the line of memory that a {@link #get} will need first. The result means nothing. */
+    public int touch(long hash) {
+        return shard(hash).touch(hash);
+    }
+
     /** Taken before reading what is stored. If it is the same afterwards, the key was not updated in between. */
     public long ticket(long hash) {
         return shard(hash).ticket();

@@ -1,8 +1,5 @@
 package io.stillframe.storage.lookup;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.stillframe.storage.run.RunSieve;
 import io.stillframe.disk.AsyncReader;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
@@ -13,7 +10,10 @@ import io.stillframe.storage.read.Layers;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.run.Lookup;
 import io.stillframe.storage.run.ReadQueue;
+import io.stillframe.storage.run.RunSieve;
 import io.stillframe.storage.run.Stored;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +74,9 @@ public final class LatestVersions {
         private @Nullable Version inMemory;
         private @Nullable Lookup lookup;
 
+        @SuppressWarnings("unused") // Only so that the loads are made.
+        private int touched;
+
         private Get(Key key) {
             this.key = key;
             this.hash = Row.hash(key);
@@ -82,7 +85,12 @@ public final class LatestVersions {
             this.layers = current.pin();
         }
 
-        /** Comes first. If memory lacks the key, it adds a search of the runs to those that are to be sifted. */
+        /** See {@link RunSieve}. */
+        void touch() {
+            touched = cache.touch(hash) + layers.stored().touch(hash);
+        }
+
+        /** If memory lacks the key, it adds a search of the runs to those that are to be sifted. */
         void askMemory(List<Lookup> unsifted) {
             if (!layers.bypassesCache(key)) {
                 inMemory = inMemory(layers, key, hash, null);

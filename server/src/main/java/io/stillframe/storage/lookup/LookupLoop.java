@@ -1,16 +1,16 @@
 package io.stillframe.storage.lookup;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.stillframe.storage.run.RunSieve;
-import io.stillframe.storage.run.Lookup;
 import io.stillframe.disk.AsyncReader;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.protocol.Version;
 import io.stillframe.runtime.LoopThread;
 import io.stillframe.storage.compact.StoreThreads;
+import io.stillframe.storage.run.Lookup;
 import io.stillframe.storage.run.ReadQueue;
+import io.stillframe.storage.run.RunSieve;
 import io.stillframe.storage.run.SegmentFolder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -124,6 +124,7 @@ final class LookupLoop {
     /** They are sifted together, so that their waits for main memory overlap. */
     private static void begin(List<Task> tasks) {
         List<Lookup> unsifted = new ArrayList<>(tasks.size());
+        tasks.forEach(task -> task.get.touch());
         tasks.forEach(task -> task.get.askMemory(unsifted));
         RunSieve.sift(unsifted);
         tasks.forEach(task -> task.goOn(null));

@@ -1,6 +1,5 @@
 package io.stillframe.storage.run;
 
-import io.stillframe.mvcc.Cursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -39,7 +39,6 @@ final class SegmentIndex {
     private static final int NEWEST = 24;
     private static final int ENTRY_BYTES = 32;
 
-
     private final byte[] bytes;
     private final Segment segment;
     private final int entriesAt;

@@ -72,6 +72,11 @@ public final class Stored {
         return finish(lookup, key);
     }
 
+    /** Loads what {@link #lookUp} will need first. See {@link RunSieve}. */
+    public int touch(long hash) {
+        return recentKeys.holding(hash);
+    }
+
     /** Begins a search of the runs, which is quicker after a {@link RunSieve}. Reads nothing. */
     public Lookup lookUp(Key key, long hash, long asOf) {
         int holding = recentKeys.holding(hash);
