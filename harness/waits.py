@@ -30,3 +30,8 @@ def wait_until(what: str, holds: Callable[[], object], seconds: float = 600, pau
         if time.monotonic() > deadline:
             raise Failed(f"waited {seconds} s for this: {what}")
         time.sleep(pause)
+
+
+def require(holds: object, message: str) -> None:
+    if not holds:
+        raise Failed(message)

@@ -10,8 +10,8 @@ from harness.waits import Failed
 
 
 class Collection:
-    def __init__(self, cli, uri, key_file, record):
-        self.words = (uri, "--key-file", str(key_file))
+    def __init__(self, cli, uri, key_words, record):
+        self.words = (uri, *key_words)
         self.recorded = set()
         self.merged = set()
         self._cli = cli
@@ -19,6 +19,12 @@ class Collection:
 
     def list(self):
         return self._cli.offline("backup", "list", self.words[0])["backups"]
+
+    def moments(self):
+        """Each listed backup's, and both ends of each period that the listing calls restorable."""
+        listing = self._cli.offline("backup", "list", *self.words)
+        ends = {int(period[end]) for period in listing["restorable"] for end in ("from", "to")}
+        return ends | {int(backup["as_of"]) for backup in listing["backups"]}
 
     def record_new_backups(self):
         """Every backup's versions go into the record before the schedule deletes it. Rounds go too soon for that."""

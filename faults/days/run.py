@@ -18,7 +18,7 @@ from faults.recorder.reshaper import Reshaper
 from faults.recorder.session import Session
 from harness import resp
 from harness.cluster import LocalCluster
-from harness.waits import Failed, persist
+from harness.waits import persist, require
 
 DAY_SECONDS = 60
 FULL_CRON, INCREMENTAL_CRON = "0 * * * * *", "*/5 * * * * *"
@@ -39,18 +39,14 @@ CLIENTS_PER_NODE = 3
 CLIENT_PAUSE_SECONDS = 0.03
 
 
-def require(holds, message):
-    if not holds:
-        raise Failed(message)
-
-
 def _seconds_to_evening():
     """A day ends just before the next full. While one runs and old ones go, the collection swings by a whole full."""
     return (-5 - time.time()) % DAY_SECONDS
 
 
 class Days:
-    def __init__(self, folder, cluster, server, proxy, collection, record):
+    def __init__(self, folder, cluster, server, proxy, collection, record, policy=None):
+        self._policy = policy
         self._folder = folder
         self._cluster = cluster
         self._cli = cluster.cli
@@ -77,7 +73,8 @@ class Days:
         time.sleep(_seconds_to_evening())
         self._cli("schedule", "create", uri, *self._collection.words[1:], "--full", FULL_CRON,
                   "--incremental", INCREMENTAL_CRON, "--keep", f"{KEEP_SECONDS}s",
-                  *(["--merge"] if merge else []), *(["--continuous", "--rate", EXPORT_RATE] if continuous else []))
+                  *(["--merge"] if merge else []), *(["--continuous", "--rate", EXPORT_RATE] if continuous else []),
+                  *(self._policy.words(f"{KEEP_SECONDS}s") if self._policy else []))
         time.sleep(5)
         # The checker needs every version that clients write, so they start after the first backup's timestamp.
         persist(lambda: require(any(int(job["as_of"] or 0) for job in self._jobs()), "no backup has begun"), 30)
@@ -95,6 +92,8 @@ class Days:
             tasks.append(pool.submit(self._run_workload, days * DAY_SECONDS))
             if self._worker:
                 tasks.append(pool.submit(self._worker.run, self._stop))
+            if self._policy:
+                tasks.append(pool.submit(self._policy.watch, self._stop))
             began = time.monotonic() + _seconds_to_evening() - DAY_SECONDS
             try:
                 use = [self._live_through(day, days, began + day * DAY_SECONDS) for day in range(1, days + 1)]
@@ -110,12 +109,14 @@ class Days:
         [now] = resp.ask(self._cluster.redis_addresses[0], None, [("SF.NOW",)])
         persist(lambda: require(int(self._collection.list()[-1]["as_of"]) >= int(now), "backups have stopped"),
                 PATIENCE_SECONDS)
+        if self._policy:
+            self._policy.await_copy_and_drill(int(now))
         self._cli("schedule", "drop", 1)
         for job in self._jobs():
             if job["state"] != "complete":
                 await_job(self._cli, job["job"])
         self._collection.record_new_backups()
-        jobs = self._jobs()
+        jobs = [job for job in self._jobs() if job["kind"] != "fingerprint"]  # Those are the drills'.
         fulls = [job["elapsed_seconds"] for job in jobs if job["kind"] == "full"]
         print(f"{len(jobs) - len(fulls)} incrementals, and fulls of {fulls} s", flush=True)
         require(min(fulls) > RETENTION_SECONDS, "a full backup did not outlast the retention")
@@ -126,15 +127,18 @@ class Days:
         require(self._collection.recorded - listed, "no backup was deleted")
         persist(lambda: self._collection.require_no_leftovers(self._server.sizes()), 30)
         self._cli.offline("backup", "verify", *self._collection.words)
+        if self._policy:
+            self._policy.check()
         return int(now)
 
-    def restore(self, moment, base_port):
+    def restore(self, place, moment, nodes, base_port):
         """Restores into a new cluster. Both kinds of client have kept a record, and it must equal both."""
-        target = LocalCluster(self._cli, self._folder / f"restored-{moment}", "--base-port", base_port,
-                              "--nodes", random.randint(3, 4))
+        folder = self._folder / f"restored-{base_port}-{moment}"
+        key_words = place.words[1:] if "--key-command" in place.words else ()
+        target = LocalCluster(self._cli, folder, "--base-port", base_port, "--nodes", nodes, *key_words)
         with contextlib.closing(target):
             start = time.monotonic()
-            target.start().cli("restore", *self._collection.words, "--as-of", moment, timeout=PATIENCE_SECONDS)
+            target.start().cli("restore", *place.words, "--as-of", moment, timeout=PATIENCE_SECONDS)
             end = time.monotonic()
             target.cli("workload", "check", "--record", self._workload_record, "--restored", "--as-of", moment)
             for prefix in CLIENT_PREFIXES:
@@ -142,8 +146,8 @@ class Days:
                 [(_, _, rows)] = resp.ask(target.redis_addresses[0], None, [scan])
                 self._record.add("restore", prefix=prefix, as_of=moment, state="complete", start=start, end=end,
                                  rows=[row[:2] for row in rows])
-        shutil.rmtree(self._folder / f"restored-{moment}")
-        print(f"Restored {moment} into {len(target.nodes)} nodes.", flush=True)
+        shutil.rmtree(folder)
+        print(f"Restored {moment} from {place.words[0]} into {nodes} nodes.", flush=True)
 
     def _write_words(self):
         """Clients increment these keys, and expect that to fail."""
@@ -160,8 +164,9 @@ class Days:
         print(f"{len(merged)} merged fulls, of which {len(merged & self._worker.interrupted)} lost their worker")
         require(exported == 1, f"{exported} fulls were exported")
         require(len(merged & self._worker.interrupted) >= 2, "fewer than two merges outlived their worker")
-        require(all(backup["merged"] for backup in self._collection.list() if backup["kind"] == "full"),
-                "no merge was proved in time to replace the exported full")
+        if not self._policy:  # Its pin keeps the exported full, and it checks that nothing else is left.
+            require(all(backup["merged"] for backup in self._collection.list() if backup["kind"] == "full"),
+                    "no merge was proved in time to replace the exported full")
 
     def _live_through(self, day, days, ends_at):
         self._store_bytes = []
@@ -170,6 +175,8 @@ class Days:
         # An outage leaves the collection short at the end of its day, so the two days that are compared have none.
         if day % 3 == 1 and day <= days - 2:
             self._cut_destination()
+        if self._policy and day % 3 == 2 and day <= days - 2:
+            self._policy.cut_copy()
         time.sleep(max(0, ends_at - time.monotonic()))
         in_collection = sum(persist(self._server.sizes, 30).values())
         print(f"Day {day}: collection {in_collection / 1e6:.0f} MB, stores {min(self._store_bytes) / 1e6:.0f} to "

@@ -15,7 +15,7 @@ from harness.command_line import STOP_SECONDS
 from harness.waits import Failed, persist
 
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
-BUCKET, PREFIX = "backups", "days"
+BUCKET, PREFIX, COPY_PREFIX = "backups", "days", "copy"
 
 
 def use_test_credentials():
@@ -23,8 +23,8 @@ def use_test_credentials():
                       AWS_EC2_METADATA_DISABLED="true")
 
 
-def collection_at(port, host="127.0.0.1"):
-    return f"s3://{BUCKET}/{PREFIX}?endpoint=http://{host}:{port}"
+def collection_at(port, host="127.0.0.1", prefix=PREFIX):
+    return f"s3://{BUCKET}/{prefix}?endpoint=http://{host}:{port}"
 
 
 class SeaweedFs:
