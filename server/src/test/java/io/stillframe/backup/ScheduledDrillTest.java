@@ -1,5 +1,8 @@
 package io.stillframe.backup;
 
+import io.stillframe.backup.drill.Trials;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -89,11 +92,49 @@ class ScheduledDrillTest extends ClusterFixture {
     }
 
     @Test
+    void aRestoreThatNobodyWaitsForStopsAtOnce() {
+        List<EndlessTrial> trials = new ArrayList<>();
+        create(YEARLY + ", 'continuous': true, 'policy': {'drill': '0 * * * * *'}");
+        new SimWorker(simulator, outside, _ -> {
+            trials.add(new EndlessTrial());
+            return trials.getLast();
+        }).slowDown(Duration.ofMillis(200));
+        cluster.until(Admin.GetStatus::new, _ -> !trials.isEmpty());
+
+        cluster.coordinator().cutPower();
+        pass(20);
+
+        assertThat(trials).map(trial -> trial.abandoned).containsExactly(true, false);
+    }
+
+    @Test
     void badOptionsAreRefused() {
         assertThatThrownBy(() -> create(YEARLY + ", 'policy': {'drill': 'often'}"))
                 .hasMessageContaining("cron");
         assertThatThrownBy(() -> create(YEARLY + ", 'policy': {'drill_sample_bytes': 1}"))
                 .hasMessageContaining("needs --drill");
+    }
+
+    private static final class EndlessTrial implements Trials.Running {
+        boolean abandoned;
+
+        @Override
+        public Trial.@Nullable Result poll() {
+            return null;
+        }
+
+        @Override
+        public double progress() {
+            return 0;
+        }
+
+        @Override
+        public void abandon() {
+            abandoned = true;
+        }
+
+        @Override
+        public void close() {}
     }
 
     private void omit(Key key) {

@@ -23,5 +23,8 @@ record SimTrial(Archive archive, Trial trial) implements Trials.Running {
     }
 
     @Override
+    public void abandon() {}
+
+    @Override
     public void close() {}
 }

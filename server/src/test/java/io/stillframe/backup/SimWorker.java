@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import io.stillframe.backup.drill.Trials;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.tasks.BackupWorker;
@@ -22,6 +23,10 @@ final class SimWorker {
     private long slowerByNanos;
 
     SimWorker(Simulator simulator, Archive archive) {
+        this(simulator, archive, trial -> new SimTrial(archive, trial));
+    }
+
+    SimWorker(Simulator simulator, Archive archive, Trials trials) {
         this.simulator = simulator;
         clock = simulator
                 .newMachine("worker" + simulator.random().nextInt(1 << 30))
@@ -29,7 +34,7 @@ final class SimWorker {
         worker = new BackupWorker(
                 "w" + simulator.random().nextInt(1 << 30),
                 archive,
-                trial -> new SimTrial(archive, trial),
+                trials,
                 step -> after(slowerByNanos + simulator.between(Duration.ZERO, Duration.ofMillis(500)), step),
                 2,
                 0,

@@ -156,6 +156,11 @@ public final class TrialProcess implements Trials.Running {
     }
 
     @Override
+    public void abandon() {
+        closeInput();
+    }
+
+    @Override
     public void close() {
         closeInput();
         result.handle((_, _) -> this).join();

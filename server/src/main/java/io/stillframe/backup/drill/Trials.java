@@ -14,6 +14,9 @@ public interface Trials {
         /** From 0 to 1. */
         double progress();
 
+        /** Has it stop and clear up soon. It does not block. */
+        void abandon();
+
         /** Stops it, and waits until nothing is left of it. */
         @Override
         void close();

@@ -121,6 +121,8 @@ public final class BackupWorker {
             executor.execute(() -> step(attempt, task, run));
         } else if (answer != null) {
             listener.accept(task, answer);
+        } else {
+            run.abandon();
         }
     }
 

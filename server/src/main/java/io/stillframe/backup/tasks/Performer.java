@@ -53,6 +53,13 @@ final class Performer {
             }
         }
 
+        /** Call it between steps, once nobody waits for the answer. It does not block. */
+        void abandon() {
+            if (steps != null && answer == null) {
+                steps.abandon().run();
+            }
+        }
+
         /** Null until it has ended. */
         @Nullable
         Answer answer() {
@@ -60,7 +67,12 @@ final class Performer {
         }
     }
 
-    private record Steps(LongUnaryOperator advance, Supplier<@Nullable Answer> answer) {
+    /** @param abandon stops what goes on by itself between steps */
+    private record Steps(LongUnaryOperator advance, Supplier<@Nullable Answer> answer, Runnable abandon) {
+        Steps(LongUnaryOperator advance, Supplier<@Nullable Answer> answer) {
+            this(advance, answer, () -> {});
+        }
+
         static Steps ended(Answer answer) {
             return new Steps(_ -> 0, () -> answer);
         }
@@ -120,7 +132,8 @@ final class Performer {
                         _ -> 0,
                         () -> Optional.ofNullable(running.poll())
                                 .map(Answer.Restored::new)
-                                .orElse(null));
+                                .orElse(null),
+                        running::abandon);
             }
             case Task.Compare(String clusterId, Sample sample) -> {
                 SampleCheck check = new SampleCheck(archive, clusterId, sample);

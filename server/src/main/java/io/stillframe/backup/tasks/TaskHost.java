@@ -104,6 +104,7 @@ public final class TaskHost implements AutoCloseable {
 
         void end() {
             step.whenComplete((_, _) -> {
+                run.thenAccept(Performer.Run::abandon);
                 room.close();
                 if (source != null) {
                     source.close();
