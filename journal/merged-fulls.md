@@ -158,6 +158,35 @@ that the run asks for, and during those on four the machine had two or three tim
 | Yes | 4 | 77 s | 144 s | Never | 34, 85, 123 | **Failed** in the same way |
 | No | 4 | 61 s | 95 s | 118 s | 46, 86, 97 | **Failed** before its restores: a failed round's two files were left when the schedule was dropped |
 
+### Where the time goes
+
+Four runs of `--merge --continuous` on six cores each of a full machine were stopped on their second or third day. The cores were saturated: each node took 1.4, and the run's own
+`backup dump` 0.5. The worker planned the first merge 17 to 33 s after it fell due. Listing the collection every 2 s showed two faults that do not depend on the cores.
+
+| Fault | Change |
+|---|---|
+| With incrementals every 5 s, a wider round fell due every 3.9 s, and replaced one or two rounds. So every change was exported and read back a third time | A wider round replaces at least five. The next run had at most three at once, against eight. One after the outage still took 19 MB |
+| [A round that an incremental overtook lost its history](bugs/an-overtaken-round-loses-its-history.md), and left its files | The hold covers it |
+
+Waiting for a running incremental, in place of counting rounds, was only reasoned. It would let 400 rounds pile up beside one that takes 20 minutes.
+
+With both changes, one run of `--all-options` had twelve cores, three of them shared. It **failed** before its restores: files of earlier runs had filled its disk on the fourth day. The metadata
+leader then changed nine times in 30 s, and we did not find out whether that had the same cause. The collection had 32, 106, 115 and 148 MB.
+
+| The first merge | At |
+|---|--:|
+| Due | 60 s |
+| Planned by the worker | 68 s |
+| The worker killed | 72 s |
+| The nodes' first slices stored | 90 s |
+| Complete. The nodes keep to the run's `--rate` of 1 MiB/s | 105 s |
+| Proved | 124 s |
+| Read back, through the loss of the leader and the next worker, and its inputs pruned | About 172 s |
+
+The third evening is at 175 s, so the run still has no time to spare. A new worker needs 10 s until its first report, and the rounds that wait for their incremental swing between 7 and 16 MB.
+Untried: a class cache for `backup worker`, and letting a node finish its slice when a worker appears. The run also showed that [an outage failed a drill](bugs/a-short-outage-fails-a-drill.md), and a
+small one that [abandoned drills went on](bugs/an-abandoned-drill-goes-on.md).
+
 ## Merging is still not the default
 
 It was to become the default once `--merge --continuous` passed every time. One more run, on four cores of a machine with a load of about 100, **failed** before its

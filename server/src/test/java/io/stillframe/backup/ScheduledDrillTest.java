@@ -92,6 +92,21 @@ class ScheduledDrillTest extends ClusterFixture {
     }
 
     @Test
+    void aShortOutageFailsNoDrill() {
+        create(YEARLY + ", 'continuous': true, 'policy': {'drill': '0 * * * * *'}");
+        new SimWorker(simulator, outside);
+        long due = drilling().next();
+        simulator.runFor(Duration.ofNanos(due - cluster.await(cluster.client::now)).minusSeconds(2));
+
+        beginOutage();
+        pass(6);
+        assertThat(drilling().running()).isTrue();
+        endOutage();
+
+        assertThat(nextReport().error()).isNull();
+    }
+
+    @Test
     void aRestoreThatNobodyWaitsForStopsAtOnce() {
         List<EndlessTrial> trials = new ArrayList<>();
         create(YEARLY + ", 'continuous': true, 'policy': {'drill': '0 * * * * *'}");

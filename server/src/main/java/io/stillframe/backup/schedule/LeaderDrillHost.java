@@ -1,5 +1,8 @@
 package io.stillframe.backup.schedule;
 
+import java.util.function.Function;
+import io.stillframe.archive.Archive;
+import io.stillframe.backup.work.Trouble;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.format.Fingerprint;
@@ -28,6 +31,11 @@ import java.util.concurrent.CompletableFuture;
 final class LeaderDrillHost extends LeaderSides implements Drill.Host {
     private static final Duration POLL = Duration.ofMillis(500);
 
+    /** As long as a drill's restore waits for its collection. */
+    private static final Duration OUTAGE_MAX = Duration.ofMinutes(5);
+
+    private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(3);
+
     private final Term term;
     private final Coordinator coordinator;
     private final Crew crew;
@@ -54,6 +62,17 @@ final class LeaderDrillHost extends LeaderSides implements Drill.Host {
 
     boolean isStopped() {
         return stopped || term.leader().ended().isDone();
+    }
+
+    /** A short outage says nothing about the backups, and a failed drill raises an alert. */
+    @Override
+    public <T> CompletableFuture<T> inCollection(Function<Archive, T> work) {
+        return Futures.retry(
+                term.cluster().loop(),
+                OUTAGE_MAX,
+                OUTAGE_PAUSE,
+                failure -> !isStopped() && !Trouble.of(failure).fatal(),
+                () -> super.inCollection(work));
     }
 
     @Override
