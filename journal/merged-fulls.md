@@ -165,7 +165,7 @@ Four runs of `--merge --continuous` on six cores each of a full machine were sto
 
 | Fault | Change |
 |---|---|
-| With incrementals every 5 s, a wider round fell due every 3.9 s, and replaced one or two rounds. So every change was exported and read back a third time | A wider round replaces at least five. The next run had at most three at once, against eight. One after the outage still took 19 MB |
+| With incrementals every 5 s, a wider round fell due every 3.9 s, and replaced one or two rounds. So every change was exported and read back a third time | A wider round replaces at least ten. With five, the run below had at most three at once, against eight, but one after the outage still took 19 MB |
 | [A round that an incremental overtook lost its history](bugs/an-overtaken-round-loses-its-history.md), and left its files | The hold covers it |
 
 Waiting for a running incremental, in place of counting rounds, was only reasoned. It would let 400 rounds pile up beside one that takes 20 minutes.
@@ -183,8 +183,8 @@ leader then changed nine times in 30 s, and we did not find out whether that had
 | Proved | 124 s |
 | Read back, through the loss of the leader and the next worker, and its inputs pruned | About 172 s |
 
-The third evening is at 175 s, so the run still has no time to spare. A new worker needs 10 s until its first report, and the rounds that wait for their incremental swing between 7 and 16 MB.
-Untried: a class cache for `backup worker`, and letting a node finish its slice when a worker appears. The run also showed that [an outage failed a drill](bugs/a-short-outage-fails-a-drill.md), and a
+The third evening is at 175 s, so the run still has no time to spare. A new worker needed 10 s until its first report, and the rounds that wait for their incremental swing between 7 and 16 MB.
+The worker now starts from the class cache, in 2.0 CPU-seconds in place of 4.1 up to its first request. Letting a node finish its slice when a worker appears is untried. The run also showed that [an outage failed a drill](bugs/a-short-outage-fails-a-drill.md), and a
 small one that [abandoned drills went on](bugs/an-abandoned-drill-goes-on.md).
 
 ## Merging is still not the default

@@ -1,8 +1,5 @@
 package io.stillframe.backup;
 
-import io.stillframe.backup.drill.Trials;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,12 +11,15 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.Drilling;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.backup.drill.Trial;
+import io.stillframe.backup.drill.Trials;
 import io.stillframe.backup.tasks.Task;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -96,7 +96,8 @@ class ScheduledDrillTest extends ClusterFixture {
         create(YEARLY + ", 'continuous': true, 'policy': {'drill': '0 * * * * *'}");
         new SimWorker(simulator, outside);
         long due = drilling().next();
-        simulator.runFor(Duration.ofNanos(due - cluster.await(cluster.client::now)).minusSeconds(2));
+        simulator.runFor(
+                Duration.ofNanos(due - cluster.await(cluster.client::now)).minusSeconds(2));
 
         beginOutage();
         pass(6);
@@ -111,9 +112,10 @@ class ScheduledDrillTest extends ClusterFixture {
         List<EndlessTrial> trials = new ArrayList<>();
         create(YEARLY + ", 'continuous': true, 'policy': {'drill': '0 * * * * *'}");
         new SimWorker(simulator, outside, _ -> {
-            trials.add(new EndlessTrial());
-            return trials.getLast();
-        }).slowDown(Duration.ofMillis(200));
+                    trials.add(new EndlessTrial());
+                    return trials.getLast();
+                })
+                .slowDown(Duration.ofMillis(200));
         cluster.until(Admin.GetStatus::new, _ -> !trials.isEmpty());
 
         cluster.coordinator().cutPower();

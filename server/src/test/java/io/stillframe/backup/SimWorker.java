@@ -1,8 +1,8 @@
 package io.stillframe.backup;
 
-import io.stillframe.backup.drill.Trials;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.backup.drill.Trials;
 import io.stillframe.backup.tasks.BackupWorker;
 import io.stillframe.backup.tasks.Task;
 import io.stillframe.sim.SimProcess;

@@ -13,6 +13,7 @@ import io.stillframe.backup.tasks.Crew;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.environment.Knob;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -62,7 +63,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private static final Duration FIRST_PERIOD = Duration.ofSeconds(1);
 
     /** A wider round exports every change again, which fewer are not worth. After an outage, one round may span a whole fold. */
-    private static final int ROUNDS_PER_FOLD_MIN = 5;
+    private static final Knob ROUNDS_PER_FOLD_MIN = Knob.limit("fewest rounds in a fold", 10);
 
     /** What the rounds need of their schedule. */
     public interface Host {
@@ -177,6 +178,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private final long schedule;
     private final OpenCollection collection;
     private final long foldNanos;
+    private final long roundsPerFoldMin;
     private final LongSupplier serials;
     private final Setbacks setbacks;
     private final Host host;
@@ -214,6 +216,7 @@ public final class ContinuousBackup implements AutoCloseable {
         collection = new OpenCollection(term.archives(), crew.location());
         // The geometric mean makes the longest chain shortest: as many rounds of each width as of the other.
         foldNanos = Math.min(BACKLOG_MAX.toNanos(), (long) Math.sqrt((double) PERIOD.toNanos() * incrementalGapNanos));
+        roundsPerFoldMin = term.cluster().tuning().valueOf(ROUNDS_PER_FOLD_MIN);
         readBacks = new ReadBacks(term, crew, schedule, "folding");
         followsBorrowedFull = Borrowing.birthOf(term)
                 .filter(birth -> birth.at() == host.reach().saved())
@@ -295,7 +298,7 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private boolean isFoldDue(Reach reach) {
         return reach.saved() - reach.folded() >= foldNanos
-                && lastRounds.size() == ROUNDS_PER_FOLD_MIN
+                && lastRounds.size() == roundsPerFoldMin
                 && lastRounds.getFirst() > reach.folded();
     }
 
@@ -304,7 +307,7 @@ public final class ContinuousBackup implements AutoCloseable {
         shortest.start(reach.saved(), asOf, ifEmpty, () -> times.useForRound(asOf), round -> {
             RoundId empty = round.savedAsEmpty() ? ifEmpty : null;
             idleness.onSaved(reach.saved(), asOf, round.foundChanges(), empty);
-            if (lastRounds.size() == ROUNDS_PER_FOLD_MIN) {
+            if (lastRounds.size() == roundsPerFoldMin) {
                 lastRounds.removeFirst();
             }
             lastRounds.addLast(asOf);

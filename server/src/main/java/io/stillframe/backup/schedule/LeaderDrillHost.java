@@ -1,10 +1,8 @@
 package io.stillframe.backup.schedule;
 
-import java.util.function.Function;
-import io.stillframe.archive.Archive;
-import io.stillframe.backup.work.Trouble;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.backup.drill.Drill;
 import io.stillframe.backup.drill.Trial;
@@ -19,6 +17,7 @@ import io.stillframe.backup.tasks.Crew;
 import io.stillframe.backup.tasks.Spread;
 import io.stillframe.backup.tasks.Task;
 import io.stillframe.backup.work.JobRate;
+import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
@@ -26,6 +25,7 @@ import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One drill of a schedule, as the metadata leader runs it. The schedule's crew does the restore. */
 final class LeaderDrillHost extends LeaderSides implements Drill.Host {
