@@ -28,6 +28,9 @@ import io.stillframe.backup.work.Work;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
+import io.stillframe.mvcc.Cursor;
+import io.stillframe.mvcc.PageLimits;
+import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;
@@ -39,6 +42,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.SealedData;
 import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -149,6 +153,18 @@ class OnlineRestoreTest extends ClusterFixture {
         simulator.network().breakConnections(1);
 
         assertNotLoaded(() -> write);
+    }
+
+    @Test
+    void soIsAReaderOfSealedDataSuchAsTheAudit() {
+        servePaused();
+        long now = restored.await(() -> restored.client.put(key(1), VALUE));
+        SealedData sealed = restored.nodes.getFirst().ranges().sealedData();
+        restored.await(() -> sealed.awaitSealed(key(100), now));
+
+        assertThatThrownBy(() ->
+                        sealed.read(Cursor.at(key(100)), key(101), Selection.stateAt(now), new PageLimits(1 << 20, 10)))
+                .hasMessageContaining("has yet to load");
     }
 
     @Test

@@ -122,6 +122,10 @@ class StoredBytesTest {
 
         assertThat(String.join("", lines)).isEqualTo(pinned("online"));
         assertThat(RangeState.decode(form, state.encode()).encode()).isEqualTo(state.encode());
+        apply(state, new LogCommand.Supply(Span.ALL, List.of(row("m1", "late"), row("m2", "late"), row("z", "v"))));
+        assertThat(Stream.of("m1", "m2", "z")
+                        .map(key -> store.latest(Key.of(key)).value()))
+                .containsExactly(bytes("v"), null, bytes("v"));
     }
 
     /** Version 0.7.0 gave each hold its anchor. */
