@@ -73,8 +73,9 @@ class RecordsTest {
         random.setSeed(round.getCurrentRepetition());
         positional = true;
         oneOfEach(LogCommand.class)
-                .filter(command ->
-                        !(command instanceof LogCommand.OfTransaction || command instanceof LogCommand.TakeBack))
+                .filter(command -> !(command instanceof LogCommand.OfTransaction
+                        || command instanceof LogCommand.TakeBack
+                        || command instanceof LogCommand.Supply))
                 .forEach(command -> {
                     byte[] encoded = PositionalWriter.encode(command, LogForm.POSITIONAL);
                     byte[] followed = Arrays.copyOf(encoded, encoded.length + 9);
@@ -200,6 +201,7 @@ class RecordsTest {
                         ? new Write(write.conditions(), write.steps(), write.continueOnError())
                         : write.withDeadline(random.nextLong()).withScans(List.of());
             }
+            case "Fences" -> new Fences(List.of((Fences.Fence) construct(Fences.Fence.class)));
             case "Failure" -> new Response.Failure(ErrorCode.TOOLARGE, "text");
             case "Failed" -> new Outcome.Failed(ErrorCode.TOOLARGE, "text");
             default -> construct(kind);
