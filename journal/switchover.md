@@ -84,6 +84,21 @@ slower, at both sites and between switchovers too. The machine's load had risen,
 entry for all four, in up to 1,024 ranges at once, takes 0.10 to 0.13 s warm. A warm pause is now about 0.10 s of pausing, 0.07 of relaying, 0.01 of committing and 0.12 of opening.
 The two pauses over 1.5 s each include about 0.7 s between the last range's opening and the command's hearing of it, behind the clients' backlog.
 
-**What is missed: a cold standby.** It has never run the code that serves requests. For about ten seconds it is several times slower, as the source was when its traffic began, and transfers on the hottest
-accounts wait until their clients refuse them. Clients now shed nothing for a slow node within half a timeout of a pause, but the errors remained. Traffic that the fence refuses would compile only the refusal's path, so it was
-not tried. The remedy is a node that rehearses serving as it starts.
+**A cold standby** had never run the code that serves requests, and was several times slower for about ten seconds. It now [warms up](warm-standby.md).
+
+## The errors at 70 ms
+
+The third run was repeated on the same shared cores, with each process's CPU sampled and the errors counted in each window. The later switches were then the best: of seven, the last four had no error.
+
+| Suspect | Finding |
+|---|---|
+| Something grows with each switch, such as the fences or the loans | No. The serving cluster took about 4 cores after the second switch and after the seventh |
+| The distance | Not by itself. Errors came at the near site too, also before any switch, whenever the cores were short. Reads then stayed quick while the write p99 was seconds, which is the hot accounts' lines |
+| The client's rule for those lines | Yes. It judged by the pace of the 1.5 s after a pause, and refused transfers that would have ended in time. It now makes no early refusal for half a timeout, like the rule for nodes |
+| A storm of retries while only some ranges are paused or open | [Yes](bugs/overloaded-source-cannot-be-paused.md) |
+| The disk | Probably the cause of the first run's 20,000. The six nodes shared 8 GB of memory as their disk, and each keeps up to 1 GB of log and 256 MB of ballast. The repeat, which had about 5 GB of it, was refused its eighth switch for a nearly full disk. That would slow both sites, and between switches too. The first run's error codes were not kept, so it is not proved |
+
+Distance does set a limit, which is reasoned. One client's debits and credits of one account take turns, at a round trip each. So from 70 ms away it can make about 25 transfers a second on one account, with or without a switchover.
+At 57,600 operations a second, the hottest account gets about that many from each of eight clients. Use more clients there.
+
+In that repeat the pauses were 0.9 to 2.0 s. The last pass took 0.4 to 0.9 s of them, since it carries all that was written during the pass before it and the raising of its token. That raising now takes all ranges at once.

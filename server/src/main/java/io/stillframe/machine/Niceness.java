@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * A thread's share of a busy processor, in steps from that with which the process began. Java's own thread priorities do
  * nothing on Linux.
  */
-final class Niceness {
+public final class Niceness {
     static final int THIS_THREAD = 0;
 
     /** About ten times an ordinary thread's share. It takes a right that not every process has. */
@@ -26,6 +26,11 @@ final class Niceness {
     private static final int PRIO_PROCESS = 0;
 
     private Niceness() {}
+
+    /** For it, and the threads that it starts. */
+    public static void lowerThisThread() {
+        set(THIS_THREAD, BACKGROUND);
+    }
 
     /** Does nothing if Linux refuses, or on other systems, where the call would change the whole process. */
     static void set(int threadId, int steps) {

@@ -56,10 +56,13 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     private final FileChannel lock;
     private final FileStore disk;
     private final Ballast ballast;
+    private final boolean isScratch;
     private volatile long headroomBytes;
     private volatile @Nullable Store store;
 
-    private DataDirectory(Path root, Path memoFolder, long memoryBytes, FileChannel lock) throws IOException {
+    private DataDirectory(Path root, Path memoFolder, long memoryBytes, FileChannel lock, boolean isScratch)
+            throws IOException {
+        this.isScratch = isScratch;
         this.root = root;
         this.disk = Files.getFileStore(root);
         this.ballast = new Ballast(root.resolve("ballast"));
@@ -71,6 +74,16 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
 
     /** {@code memoFolder} must be in memory, so that a reboot empties it and no disk snapshot includes it. */
     static DataDirectory open(Path path, Path memoFolder, long memoryBytes) throws IOException {
+        return open(path, memoFolder, memoryBytes, false);
+    }
+
+    /** For a node that never starts again, and so needs no ballast. */
+    static DataDirectory openScratch(Path path, long memoryBytes) throws IOException {
+        return open(path, path, memoryBytes, true);
+    }
+
+    private static DataDirectory open(Path path, Path memoFolder, long memoryBytes, boolean isScratch)
+            throws IOException {
         Path root = Folders.open(path).toRealPath();
         requireUsableName(root);
         FileChannel lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -79,7 +92,7 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
             throw new StillframeException(
                     ErrorCode.ERR, "another node is running in " + root + "; stop it, or use another --dir");
         }
-        DataDirectory directory = new DataDirectory(root, memoFolder, memoryBytes, lock);
+        DataDirectory directory = new DataDirectory(root, memoFolder, memoryBytes, lock, isScratch);
         directory.ballast.makeRoomToStart(directory.measure());
         Folders.open(directory.data);
         return directory;
@@ -196,7 +209,9 @@ final class DataDirectory implements NodeDisk, AutoCloseable {
     }
 
     DiskUse use() throws IOException {
-        ballast.adjustTo(measure().less(headroomBytes));
+        if (!isScratch) {
+            ballast.adjustTo(measure().less(headroomBytes));
+        }
         return measure().less(headroomBytes);
     }
 

@@ -27,6 +27,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeOptions options;
     private final Endpoints endpoints;
     private final DataDirectory directory;
+    private final WarmUp warmUp;
     private final CompletableFuture<Void> closing = new CompletableFuture<>();
     private final CompletableFuture<Stop> stopped = new CompletableFuture<>();
     private volatile Run run;
@@ -53,6 +54,7 @@ public final class NodeProcess implements AutoCloseable {
         this.endpoints = endpoints;
         this.directory = directory;
         try {
+            warmUp = new WarmUp(options);
             String damage = directory.notedDamage();
             if (damage != null) {
                 setAside(directory, damage);
@@ -124,7 +126,9 @@ public final class NodeProcess implements AutoCloseable {
                 ending.complete(new Ending.CannotRun(reason));
             }
         };
-        return new Run(new Incarnation(options, endpoints, directory, listener), ending);
+        Incarnation incarnation = new Incarnation(options, endpoints, directory, listener);
+        warmUp.serve(incarnation.node());
+        return new Run(incarnation, ending);
     }
 
     private void supervise() {
@@ -138,7 +142,8 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private Stop runUntilStopped() throws IOException {
-        try (directory) {
+        try (directory;
+                warmUp) {
             while (true) {
                 switch (awaitEnd()) {
                     case Ending.Stopped(Stop stop) -> {

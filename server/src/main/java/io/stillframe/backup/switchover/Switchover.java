@@ -21,6 +21,7 @@ import io.stillframe.backup.switchover.SwitchoverCalls.SaveLastWrites;
 import io.stillframe.backup.switchover.SwitchoverCalls.Site;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOver;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOverSchedules;
+import io.stillframe.backup.switchover.SwitchoverCalls.WarmStandby;
 import io.stillframe.backup.work.Location;
 import io.stillframe.history.Birth;
 import io.stillframe.net.ClientEnvironment;
@@ -52,6 +53,10 @@ public final class Switchover {
     /** Clients notice each. */
     private static final int PAUSES_MAX = 3;
 
+    /** What a node can take that has never served. */
+    private static final long COLD_REQUESTS_PER_SECOND = 1_000;
+
+    private static final Duration WARM_UP_MAX = Duration.ofSeconds(90);
     private static final Duration CLOCKS_APART_MAX = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration FIRST_CONTACT = Duration.ofSeconds(5);
@@ -65,6 +70,7 @@ public final class Switchover {
     public enum Step {
         CHECKING("checking both clusters"),
         SPLITTING("dividing the standby's ranges as the source has them"),
+        WARMING("warming the standby up"),
         RELAYING("relaying the source's changes"),
         PAUSING("pausing the source"),
         RELAYING_THE_REST("relaying the last writes"),
@@ -108,6 +114,7 @@ public final class Switchover {
     private Step step = Step.CHECKING;
     private boolean hasMetBoth;
     private boolean hasSplit;
+    private boolean hasWarmed;
     private boolean mayHaveMoved;
     private boolean hasOpened;
     private int pauses;
@@ -224,12 +231,26 @@ public final class Switchover {
         return (hasSplit ? CompletableFuture.allOf() : target.ask(new MatchRanges(from.ranges()), SPLIT_TIMEOUT))
                 .thenCompose(_ -> {
                     hasSplit = true;
+                    return warm(from, to);
+                })
+                .thenCompose(_ -> {
                     begin(Step.RELAYING);
                     return catchUp(passes, Long.MAX_VALUE, 0);
                 })
                 .thenCompose(_ -> pass(passes, from.estate().users()))
                 .thenCompose(_ -> passes.begin(null))
                 .thenCompose(_ -> pauseAndCommit(from, to, passes));
+    }
+
+    private CompletableFuture<?> warm(Site from, Site to) {
+        begin(Step.WARMING);
+        if (hasWarmed
+                || from.requestsPerSecond()
+                        < COLD_REQUESTS_PER_SECOND * to.self().addresses().size()) {
+            return CompletableFuture.allOf();
+        }
+        hasWarmed = true;
+        return poll(target, new WarmStandby(), WarmUpNode.State::done, loop.nanoTime(), WARM_UP_MAX);
     }
 
     /** Goes on while the passes are long, and still get shorter. */
@@ -309,7 +330,7 @@ public final class Switchover {
                     return save(lastWrite, -1, loop.nanoTime())
                             .thenCompose(_ -> {
                                 begin(Step.TAKING_OVER);
-                                return poll(target, new TakeOverSchedules(), TakeOver::done, loop.nanoTime());
+                                return poll(target, new TakeOverSchedules(), TakeOver::done, loop.nanoTime(), PATIENCE);
                             })
                             .thenCompose(takeOver -> {
                                 begin(Step.FOLLOWING);
@@ -317,7 +338,8 @@ public final class Switchover {
                                                 source,
                                                 new FollowSuccessor(lastWrite, birth, seconds),
                                                 Rejoined::done,
-                                                loop.nanoTime())
+                                                loop.nanoTime(),
+                                                PATIENCE)
                                         .thenApply(following -> resultOf(from, to, birth, takeOver, following));
                             });
                 });
@@ -351,11 +373,13 @@ public final class Switchover {
     }
 
     /** Gives the first answer that says done, or the last before its patience ends. */
-    private <R> CompletableFuture<R> poll(Link link, Call<R> call, Predicate<R> isDone, long sinceNanos) {
+    private <R> CompletableFuture<R> poll(
+            Link link, Call<R> call, Predicate<R> isDone, long sinceNanos, Duration patience) {
         return link.persist(0, call, CALL_TIMEOUT)
-                .thenCompose(answer -> isDone.test(answer) || loop.nanoTime() - sinceNanos > PATIENCE.toNanos()
+                .thenCompose(answer -> isDone.test(answer) || loop.nanoTime() - sinceNanos > patience.toNanos()
                         ? completedFuture(answer)
-                        : Futures.delay(loop, POLL_PAUSE).thenCompose(_ -> poll(link, call, isDone, sinceNanos)));
+                        : Futures.delay(loop, POLL_PAUSE)
+                                .thenCompose(_ -> poll(link, call, isDone, sinceNanos, patience)));
     }
 
     private void begin(Step next) {

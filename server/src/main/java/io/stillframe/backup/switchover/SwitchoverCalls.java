@@ -28,6 +28,7 @@ final class SwitchoverCalls {
      * @param departure null unless it has moved, and has not served since
      * @param standby null unless a job restores all its keys
      * @param cannotLeave why it cannot be switched over just now
+     * @param requestsPerSecond of all its nodes
      * @param ranges {@linkplain io.stillframe.archive.format.RangeStarts#pack packed}
      */
     record Site(
@@ -40,6 +41,7 @@ final class SwitchoverCalls {
             @Nullable Birth birth,
             @Nullable String cannotLeave,
             boolean isShortOfSpace,
+            long requestsPerSecond,
             Key ranges,
             Estate estate) {
         String id() {
@@ -74,6 +76,9 @@ final class SwitchoverCalls {
 
     /** Divides the standby's keys as its source has them. */
     record MatchRanges(Key ranges) implements Call<Call.Ok> {}
+
+    /** Answers within some seconds, whether or not all nodes are warm by then. */
+    record WarmStandby() implements Call<WarmUpNode.State> {}
 
     /**
      * Has the standby take loads with a new token, and none with an earlier one.

@@ -22,6 +22,7 @@ import io.stillframe.backup.switchover.SwitchoverCalls.ResumeSource;
 import io.stillframe.backup.switchover.SwitchoverCalls.SaveLastWrites;
 import io.stillframe.backup.switchover.SwitchoverCalls.Site;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOverSchedules;
+import io.stillframe.backup.switchover.SwitchoverCalls.WarmStandby;
 import io.stillframe.environment.Feature;
 import io.stillframe.history.Birth;
 import io.stillframe.meta.Cluster;
@@ -71,6 +72,7 @@ public final class SwitchoverService {
     public static void serve(Cluster cluster, Function<Request, CompletableFuture<Response>> sender) {
         cluster.forwardToLeader(DescribeSite.class, Role.ADMIN);
         cluster.forwardToLeader(MatchRanges.class, Role.ADMIN);
+        cluster.forwardToLeader(WarmStandby.class, Role.ADMIN);
         cluster.forwardToLeader(BeginPass.class, Role.ADMIN);
         cluster.forwardToLeader(HoldSwitchover.class, Role.ADMIN);
         cluster.forwardToLeader(EndRelay.class, Role.ADMIN);
@@ -95,6 +97,7 @@ public final class SwitchoverService {
         term.leader().handle(DescribeSite.class, _ -> service.describe());
         service.departures.open();
         service.arrivals.open();
+        new Warming(term, coordinator.relays()).open();
         term.repeatWithTime(TICK, service::tick);
     }
 
@@ -144,6 +147,7 @@ public final class SwitchoverService {
                     arrivals.birth(),
                     departures.objection(),
                     live.stream().anyMatch(node -> node.disk().nearlyFull()),
+                    live.stream().mapToLong(NodeStatus::requestsPerSecond).sum(),
                     RestoreRanges.startsIn(term.leader()).pack(),
                     estate);
         });
