@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
 import io.stillframe.archive.destination.DirectoryDestination;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
@@ -154,11 +155,19 @@ class ChainReaderTest {
         History.backUpExactly(stored, History.full(1), versions);
         Chain chain = stored.chain(null);
 
-        IntStream.range(0, 6).parallel().forEach(reader -> {
-            Span rest = Span.ALL.withStart(key(1_000 * reader));
-            assertThat(History.drain(stored.liveKeysBesideOthers(chain, rest, 2 << 20)))
-                    .isEqualTo(versions.subList(1_000 * reader, KEYS));
-        });
+        long before = stored.bytesRead();
+        List<VersionSource> readers = Stream.generate(() -> stored.liveKeys(chain, Span.ALL, 2 << 20)).limit(3).toList();
+
+        // At different places, so that one fetches while another is within a stretch.
+        for (int at = 0; at < KEYS + 2_000; at++) {
+            for (int reader = 0, own = at; reader < readers.size(); reader++, own -= 700) {
+                if (own >= 0 && own < KEYS) {
+                    assertThat(readers.get(reader).next()).isEqualTo(versions.get(own));
+                }
+            }
+        }
+        // A block that had been overwritten would have failed its checksum, and been fetched again.
+        assertThat(stored.bytesRead() - before).isLessThan(3 * chain.storedBytes() + 50_000);
     }
 
     @Test
