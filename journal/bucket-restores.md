@@ -32,6 +32,34 @@ From a folder, reusing arrays took the reading of files from 0.43 CPU-seconds a 
 - **The SDK** took 3.8 ms of CPU for a request, and its signer and client alone take 1.8. Both are cold figures, and a node makes too few requests to warm them soon. The shortcut copies the address and region from a read of the
   SDK's, and leaves every unexpected answer to it. A failure therefore costs one more request, and a store that hangs 15 s more, once.
 
+## On three nodes: the stand-in was the limit
+
+Three nodes with 4 GiB heaps restored the 2 GB on twelve cores of their own, while the rest of the machine had a load of 130. One run each. A second restore goes under a new prefix, whose planning reads some data too.
+
+| Seconds, and CPU-seconds a GB | Before | After |
+|---|---|---|
+| A full from a folder, new nodes | 6.1, 19.7 | 5.5, 18.2 |
+| Their second | 2.8, 7.3 | 3.3, 8.4 |
+| The chain from the bucket, new nodes | 11.1, 33.6 | 12.0, 33.1 |
+| Their second | 9.9, 20.2 | 10.3, 19.4 |
+
+The fetching threads fell from 7.1 to 5.3 and from 5.2 to 3.4, but no time was gained. The bucket's own record showed why: **it took 110 to 200 ms for a request, and not 30.** It was one Python process, and answered about 250 requests a second.
+Earlier figures "from a bucket" probably measured that too. It now has eight processes, which took 2,000 small requests a second where one took 600, and the benchmark prints its mean delay.
+
+## New nodes
+
+A new node's extra CPU is a fixed cost: here about 22 CPU-seconds for three, which would be 1.1 a GB at 20 GB. In CPU-seconds a GB of the runs above, from the folder:
+
+| | New | Second |
+|---|--:|--:|
+| Compilers, spread over the whole node | 4.6 | 1.5 |
+| Writing. The first third went through the page cache, in pages that the virtual machine had never touched | 2.6 | 0.6 |
+| The range, jobs' and control loops | 4.7 | 2.5 |
+| Reading and packing | 3.4 | 2.2 |
+
+**The gap is not closed, and no run showed 3.5.** Compiling as a node starts would only move the cost, and [higher thresholds](restore-speed.md#not-kept) cost every restart. Writing directly from the first byte, if the restore is
+known to outgrow the page cache, would save the second row, once. It was not built.
+
 ## Options that were not built
 
 | Option | Why not |

@@ -37,6 +37,29 @@ Confirming pages together had [lost once](cheaper-exports.md#confirming-pages-to
 
 A file's age now counts from its first page, not from when its lane began to wait. Otherwise the lanes that wait their turn would cut small files.
 
+## On twelve cores
+
+Three nodes with 4 GiB heaps had twelve cores to themselves, and had just restored 2 GB, which they read directly. The rest of the machine had a load of 130, and zstd took 1.1 CPU-seconds a GB, against the roofline's 0.45.
+One start of each build, with its fulls in this order, in CPU-seconds a GB:
+
+| | Before | After | The jobs' loop | The writers |
+|---|--:|--:|---|---|
+| The first, unthrottled | 13.4 | 13.7 | 1.2 to 1.1 | 0.75 to 0.67 |
+| The second | 10.5 | 8.4 | 1.0 to 0.8 | 0.77 to 0.57 |
+| At 40 MiB/s a node | 15.7 | 14.6 | 2.9 to 2.1 | 1.1 to 0.85 |
+
+**The aim of 5 is missed here, and the gain in CPU is about a tenth.** The throttled 14.6 is made of:
+
+| Part | CPU-seconds a GB |
+|---|--:|
+| The export's threads. Direct reads are about a quarter, zstd a sixth, and LZ4 a twelfth | 5.0 |
+| What the nodes use while idle, for the 17 s that it took | 3.2 to 4.1 |
+| The jobs' loop: about 1,000 pages, in code that runs too seldom to be compiled well | 2.1 |
+| Compilers | 1.7 |
+| Writing, and waking the network loops to ask whether they keep up | 1.6 |
+
+The idle share overlaps the last three. So a throttled figure counts time as much as bytes. A quiet machine should about halve the rest, which was not measured.
+
 ## Wrong guesses
 
 - **That the first full loads much code.** A log of classes showed 800, but 600 came from the trial's own first look at the metrics page. Only the two native calls that this change adds are now rehearsed at a node's start.

@@ -3,7 +3,6 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
 import io.stillframe.archive.destination.DirectoryDestination;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
@@ -24,6 +23,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,7 +156,9 @@ class ChainReaderTest {
         Chain chain = stored.chain(null);
 
         long before = stored.bytesRead();
-        List<VersionSource> readers = Stream.generate(() -> stored.liveKeys(chain, Span.ALL, 2 << 20)).limit(3).toList();
+        List<VersionSource> readers = Stream.generate(() -> stored.liveKeys(chain, Span.ALL, 2 << 20))
+                .limit(3)
+                .toList();
 
         // At different places, so that one fetches while another is within a stretch.
         for (int at = 0; at < KEYS + 2_000; at++) {
