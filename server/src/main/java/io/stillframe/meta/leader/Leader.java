@@ -11,7 +11,6 @@ import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
 import io.stillframe.meta.calls.Handlers;
 import io.stillframe.meta.calls.Internal;
-import io.stillframe.meta.placement.RangeSizes;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Locate;

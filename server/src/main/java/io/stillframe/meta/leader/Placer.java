@@ -9,7 +9,6 @@ import io.stillframe.meta.placement.Move;
 import io.stillframe.meta.placement.Planner;
 import io.stillframe.meta.placement.PlanningRound;
 import io.stillframe.meta.placement.Policy;
-import io.stillframe.meta.placement.RangeSizes;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.StillframeException;

@@ -1,4 +1,4 @@
-package io.stillframe.meta.placement;
+package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Setting;
 import io.stillframe.meta.Settings;
@@ -7,7 +7,7 @@ import io.stillframe.meta.Settings;
  * How large ranges are when no operator has said. The size is a setting, so it outlasts a leader that has yet to hear of
  * most ranges, and a restore inherits it before it cuts its slices. See {@code journal/many-replicas.md}.
  */
-public final class RangeSizes {
+final class RangeSizes {
     /** Ranges are about 70% full, so this makes 7,000 to 14,000. */
     private static final long FULL_RANGES_MAX = 10_000;
 
@@ -19,7 +19,7 @@ public final class RangeSizes {
     private RangeSizes() {}
 
     /** The settings for a cluster with this much data, or the same ones if they will do. The size never falls. */
-    public static Settings grownFor(long totalBytes, Settings settings) {
+    static Settings grownFor(long totalBytes, Settings settings) {
         long present = settings.get(Setting.RANGE_AUTO_SIZE);
         long bytes = present;
         while (bytes < AUTO_BYTES_MAX && totalBytes / bytes > FULL_RANGES_MAX) {
@@ -31,7 +31,7 @@ public final class RangeSizes {
     }
 
     /** A merge may copy a range, so growth does not raise this. A large cluster's upgrade would otherwise move half its data. */
-    public static long mergedBelow(Settings settings) {
+    static long mergedBelow(Settings settings) {
         return (settings.isSet(Setting.RANGE_MAX_SIZE) ? settings : Settings.DEFAULTS).get(Setting.RANGE_MAX_SIZE)
                 / MERGED_BELOW_ONE_IN;
     }

@@ -1,4 +1,4 @@
-package io.stillframe.meta.placement;
+package io.stillframe.meta.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
