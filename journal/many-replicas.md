@@ -23,7 +23,7 @@ Why-slow and top keys have no such walk. The cluster's fence goes to every range
 `ReplicaVisitsTest` counts the replicas that a node looks at in each step of the simulator, through a loss, a lost majority and a handover. It found the timeline's survey and the audit's start.
 
 **Still whole.** The survey for a new timeline is one walk, no longer three: its proof rests on one moment. So is the look for a hub, which only a node without company takes. "Now" for a wide scan
-goes through all replicas, in slices and off the range loop. A start and a repair walk all.
+goes through all replicas, in slices and off the range loop. A start and a repair walk all. On the metadata leader's jobs loop, so do the start and end of a job, and `SampleCollector` every 2 s for each 8,000 ranges.
 
 ## Campaigns
 
@@ -40,7 +40,7 @@ It only delays standing, and never a vote, so no rule of safety changes. The win
 - **Seals and new terms were compared** like writes: six messages for an entry that leaves the hash as it was. A confirmed replica now skips that, and a tick starts at most 256 comparisons.
 - **A round's survey had 500 ms,** after which all of a node's ranges counted as changed. That made the next round later still. The time now grows with the node's leases.
 - **An export asked the node's loop whether each range was sealed,** though nearly all were. It waited for that over half of its time. It now reads the replica's view first.
-- **The governor counted only bytes,** so a full of tiny ranges ran unthrottled. A page that ends early now counts as 128 KiB. That makes such a full about three times as long while requests are slow. Rounds and jobs with a deadline are exempt.
+- **The governor counted only bytes,** so a full of tiny ranges ran unthrottled. A page that ends early now counts as 128 KiB. That makes such a full over twice as long while requests are slow. Rounds and jobs with a deadline are exempt.
 
 ## Wrong guesses
 
@@ -51,15 +51,19 @@ It only delays standing, and never a vote, so no rule of safety changes. The win
 ## Figures
 
 Three nodes with heaps of 3 GiB on twelve shared cores, one range loop each, zones 1.5 ms apart, 100,000 keys in 50,000 ranges, and 10,000 operations a second of the ledger at a skew of 0.9.
-Each is one run, on a virtual machine whose other cores were full. Profiling was on.
+Each column is one run, on a virtual machine whose other cores were full. The first two ran with the profiler on, so the columns do not show each change's gain alone.
 
-| | Before | Sets, slices and the window |
-|---|--:|--:|
-| Stolen time | 5.3% | 2.0% |
-| Write p99 of the median second: alone; beside a full, ms | 4,588; 6,849 | 73; 152 |
-| Lag of continuous backup, s | Over 37 | 7 to 12 |
-| A zone is killed: failed requests; the slowest, s | 9,451; 15.6 | 69; 6.8 |
-| Back to the p99 from before, s | Never | 15 |
+| | Before | Sets, slices and the window | With the bounded listing, and the export's changes |
+|---|--:|--:|--:|
+| Stolen time | 5.3% | 2.0% | 1.2% |
+| Write p99 of the median second: alone; beside a full, ms | 4,588; 6,849 | 73; 152 | 60; **91** |
+| That full, s | 34 | 24 | 57 |
+| Lag of continuous backup, s | Over 37 | 7 to 12 | 1.8 to 4.7, read once a second |
+| A zone is killed: failed requests; the slowest, s | 9,451; 15.6 | 69; 6.8 | 0; 2.7 |
+| Back to about the p99 from before, s | Never | 15 | 5 |
+
+**The p99 misses 50 ms,** with no backup too: each range loop is over half busy, and what is left in its profile is flat. In the last run, 41 requests were refused in the first 17 s of traffic, while the nodes' code was cold.
+In the simulator, where work takes no time, 5,900 elections end 0.4 s after they begin. So the rest of a real failover is the processor's.
 
 ## The size of a range
 
