@@ -86,5 +86,3 @@ more have been. On three real nodes that shared full cores, the only upgraded on
 An upgraded node that clients cannot reach needs an upgraded follower to relay them. `OlderPeers` answers the old detectors' calls, so an old node still gives way for the three faults that it knows, and for no other.
 
 **Cost.** About 30 bytes on each answer to a heartbeat, and a byte or two for each peer. Four `getsockopt` calls a second for each link. One more atomic addition for each frame to a peer. Nothing else is on a request's path.
-
-**For quicker failover,** the gaps in `LinkHistory` tell what silence is usual on a link, and each report says whom its sender still reaches. Neither is used for that yet.

@@ -107,6 +107,18 @@ public final class AsyncClient implements AutoCloseable {
         loop.execute(() -> attachments.current().dispatcher().shedLarge());
     }
 
+    /**
+     * For two clients on one loop that stay with one cluster. Whenever this one finds that a node has lost its leases, the
+     * other mends its routes too, and need not wait for that node first.
+     */
+    public void tellOfFailovers(AsyncClient other) {
+        loop.execute(() -> attachments
+                .current()
+                .dispatcher()
+                .successors
+                .addCompanion(other.attachments.current().dispatcher().successors));
+    }
+
     /** For a proxy that stays with one cluster. */
     public void reportDelaysTo(Delays delays) {
         attachments.current().dispatcher().delays = delays;

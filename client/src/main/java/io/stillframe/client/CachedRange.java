@@ -12,6 +12,9 @@ final class CachedRange {
     int leader;
     long term;
 
+    /** While no leader is known, the last that was. Requests may still be waiting for it. */
+    private int formerLeader = RangeDescriptor.NO_NODE;
+
     /** Whether the cache has dropped it for newer routes. */
     boolean replaced;
 
@@ -47,6 +50,7 @@ final class CachedRange {
     /** Takes a hint about the same generation of this range, unless the hint is older. */
     void update(Route hint) {
         if (hint.term() > term || (hint.term() == term && hint.leader() != RangeDescriptor.NO_NODE)) {
+            formerLeader = lastKnownLeader();
             leader = hint.leader();
             term = hint.term();
         }
@@ -54,7 +58,12 @@ final class CachedRange {
 
     void doubt(int node) {
         if (leader == node) {
+            formerLeader = node;
             leader = RangeDescriptor.NO_NODE;
         }
+    }
+
+    int lastKnownLeader() {
+        return leader == RangeDescriptor.NO_NODE ? formerLeader : leader;
     }
 }

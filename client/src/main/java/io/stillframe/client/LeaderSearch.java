@@ -56,6 +56,11 @@ final class LeaderSearch {
 
     /** Wakes the operation once the range's leader is known, or the range has a newer route. */
     static void join(Dispatcher dispatcher, CachedRange range, Operation<?> operation) {
+        if (operation.isInFlight() && range.leader != RangeDescriptor.NO_NODE && !operation.isInFlightTo(range.leader)) {
+            // The directory, or another request's answer, has named a successor. A check on that one would wait for a turn.
+            operation.wake();
+            return;
+        }
         LeaderSearch search = range.search;
         if (search == null) {
             search = new LeaderSearch(dispatcher, range, operation.key);
@@ -101,7 +106,7 @@ final class LeaderSearch {
     /** Returns whether the search is over. */
     boolean endIfNeedless() {
         waiting.removeIf(Operation::isFinished);
-        if (waiting.isEmpty() || isObsolete() || isLeaderBack()) {
+        if (waiting.isEmpty() || isObsolete() || isLeaderBack() || hasHeardOfSuccessor()) {
             end();
         }
         return range.search != this;
@@ -195,6 +200,10 @@ final class LeaderSearch {
         }
         RpcConnection connection = dispatcher.nodes.connection(firstLeader);
         return connection != null && connection.state() == RpcConnection.State.READY;
+    }
+
+    private boolean hasHeardOfSuccessor() {
+        return !blocking && range.leader != firstLeader && range.leader != RangeDescriptor.NO_NODE;
     }
 
     private boolean isObsolete() {

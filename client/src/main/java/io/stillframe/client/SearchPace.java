@@ -50,6 +50,10 @@ final class SearchPace {
         return linesByLeader.computeIfAbsent(leader, Line::new);
     }
 
+    boolean seeksSuccessorOf(int leader) {
+        return linesByLeader.containsKey(leader);
+    }
+
     final class Line {
         private final int leader;
         private final SequencedSet<LeaderSearch> searches = new LinkedHashSet<>();

@@ -32,6 +32,8 @@ public enum Feature {
     /** A node of 0.7.1 would split by the old default. */
     GROWING_RANGES(Release.V0_8_0, "range.auto-size"),
 
+    REVOKED_PROMISES(Release.V0_8_0, "electing a leader before the promises to a failed one have run out"),
+
     DRILLS(Release.V0_8_0, "a drill of a sample, or on a schedule"),
 
     REJOINING(Release.V0_8_0, "making a former source a standby without a copy"),

@@ -27,7 +27,7 @@ public interface MetaLeader {
     /** Higher for every later leader. */
     long term();
 
-    /** Whether the term goes on, and no other node can have become leader. */
+    /** Whether the term goes on, as far as this node knows. Another may have become leader within the last second. */
     boolean isLeading();
 
     CompletableFuture<Void> ended();

@@ -65,7 +65,21 @@ final class ClientCourier implements Courier, AutoCloseable {
         if (closed) {
             return Futures.failed(ErrorCode.UNAVAILABLE, "the node is stopping");
         }
-        return clients.computeIfAbsent(Lane.of(request), open).send(request);
+        return client(Lane.of(request)).send(request);
+    }
+
+    /** No outcome is sent to a node that answers no prepare, so only one lane would notice that it has failed. */
+    private AsyncClient client(Lane lane) {
+        AsyncClient client = clients.get(lane);
+        if (client == null) {
+            client = open.apply(lane);
+            for (AsyncClient other : clients.values()) {
+                other.tellOfFailovers(client);
+                client.tellOfFailovers(other);
+            }
+            clients.put(lane, client);
+        }
+        return client;
     }
 
     @Override

@@ -117,6 +117,7 @@ record Replicas(
                 disk.spareBytes(),
                 roster::has,
                 listener));
+        links.watchPorts(ranges::onPortClosed);
         // A doubt that has outlasted a restart may have been that of a copy.
         DiskAge assumedAge = resumesDoubt ? DiskAge.COPIED : diskAge;
         return new Replicas(

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * and not by another random wait. See {@code journal/raft-core.md}.
  */
 final class Elections {
-    private static final Knob FIRST_STAND = Knob.time("first stand", Duration.ofMillis(60));
+    private static final Knob FIRST_STAND = Knob.time("first stand", Duration.ofMillis(30));
     private static final Knob ELECTION = Knob.time("election", Duration.ofMillis(100));
     private static final Knob EXPECT_LEADER = Knob.time("wait for a leader", Duration.ofMillis(400));
     private static final int BACKOFF_DOUBLINGS_MAX = 3;
@@ -95,7 +95,15 @@ final class Elections {
         // even while it is copied again: it may have been promoted without hearing of it.
         boolean mayHaveLostLog =
                 log.lastIndex() == 0 && !host.appliedMembership().isVoter(host.self());
-        if (!promises.mayVote() || mayHaveLostLog || winsTieWith(from, request)) {
+        if (!promises.mayVote() || mayHaveLostLog) {
+            return;
+        }
+        boolean winsTie = winsTieWith(from, request);
+        if (isRival(request) && (winsTie || Ballots.compareLogs(request, log) < 0)) {
+            // The rival may still have been bound when it was asked, and now shows that it is free.
+            host.send(from, requestFor(request.term(), Ballot.PRE_VOTE));
+        }
+        if (winsTie) {
             return;
         }
         if (request.ballot() != Ballot.PRE_VOTE) {
@@ -124,13 +132,17 @@ final class Elections {
 
     /** Of two that stand at once with equal logs, the lower id goes on, so that they do not split the vote. */
     private boolean winsTieWith(int rival, VoteRequest request) {
-        return campaign != null
-                && campaign.ballot == Ballot.PRE_VOTE
-                && request.ballot() == Ballot.PRE_VOTE
-                && request.term() == campaign.term
+        return isRival(request)
                 && Ballots.compareLogs(request, log) == 0
                 && host.self() < rival
                 && lostElections < BACKOFF_DOUBLINGS_MAX;
+    }
+
+    private boolean isRival(VoteRequest request) {
+        return campaign != null
+                && campaign.ballot == Ballot.PRE_VOTE
+                && request.ballot() == Ballot.PRE_VOTE
+                && request.term() == campaign.term;
     }
 
     void onVoteReply(int from, VoteReply reply) {
@@ -193,7 +205,7 @@ final class Elections {
             log.saveVote(term, host.self());
             standAtNanos += host.valueOf(EXPECT_LEADER);
         }
-        VoteRequest request = new VoteRequest(term, ballot, log.lastIndex(), log.termAt(log.lastIndex()));
+        VoteRequest request = requestFor(term, ballot);
         host.whenDurable(() -> {
             if (campaign == round) {
                 raft.sendToVoters(request);
@@ -201,6 +213,10 @@ final class Elections {
             }
         });
         host.wake();
+    }
+
+    private VoteRequest requestFor(long term, Ballot ballot) {
+        return new VoteRequest(term, ballot, log.lastIndex(), log.termAt(log.lastIndex()));
     }
 
     private long electionTimeout() {

@@ -54,6 +54,8 @@ public final class Leadership {
     private long syncRequestedIndex;
     private long membershipIndex;
     private long lastWriteIndex;
+    private long heardCommit;
+    private long heardCommitNanos;
     private @Nullable Handover handover;
     private int failedHandovers;
 
@@ -84,9 +86,14 @@ public final class Leadership {
         return lease;
     }
 
-    /** Whether this term has committed an entry and is still the latest, on the word of a majority without the nodes. */
-    public boolean isConfirmedWithout(List<Integer> nodes) {
+    /** Whether this term has committed an entry, and has a lease that rests on none of the nodes. */
+    public boolean holdsLeaseWithout(List<Integer> nodes) {
         return raft.commit() >= firstIndex && leaseWithout(nodes).isValid();
+    }
+
+    /** The same, and that majority has shown that no later leader had been elected by the given time. */
+    public boolean isConfirmedWithout(List<Integer> nodes, long steadyNanos) {
+        return holdsLeaseWithout(nodes) && leaseWithout(nodes).hasOutlasted(steadyNanos);
     }
 
     /** False during the last stage of a handover. */
@@ -320,11 +327,16 @@ public final class Leadership {
         member.onAppended(reply, host.nanoTime());
         member.sure |= reply.epoch() == member.epoch && showsEndOfDoubt(reply);
         // The member may have heard more from an earlier leader, and may need that much before it can take any entry.
-        // The lease shows that it was not a later leader, whose log could differ from this one.
-        if (reply.commit() > raft.commit() && lease.isValid()) {
-            raft.commitThrough(Math.min(reply.commit(), log.lastIndex()));
-        }
+        hearOfCommit(Math.min(reply.commit(), log.lastIndex()));
         advanceCommit();
+    }
+
+    /** Believes that another leader has committed this much, once it cannot have been a later one, whose log could differ. */
+    void hearOfCommit(long index) {
+        if (index > Math.max(raft.commit(), heardCommit)) {
+            heardCommit = index;
+            heardCommitNanos = host.steadyNanos();
+        }
     }
 
     /** Whether the member has all that the answered append called committed, in this term. See {@link Raft#doubtLog}. */
@@ -432,6 +444,9 @@ public final class Leadership {
         }
         if (handover != null && handover.awaitsNews(raft.commit())) {
             handover.heir.probeDue = true;
+        }
+        if (heardCommit > raft.commit() && lease.hasOutlasted(heardCommitNanos)) {
+            raft.commitThrough(heardCommit);
         }
         watchCommits(now);
         boolean busy = leaseless || isHandingOver() || raft.commit() < log.lastIndex();

@@ -22,9 +22,17 @@ public final class Lease {
         this.followersNeeded = followersNeeded;
     }
 
-    /** Whether no other leader can have been elected by now, provided that this one has not stepped down. */
+    /**
+     * Whether the promises' time is not yet up. They may have been revoked, so this shows only that it is worth acting as
+     * leader. Whatever a later leader would make wrong needs {@link #hasOutlasted} or {@link #restsOn}.
+     */
     public boolean isValid() {
         return restsOn(promises, 0, (held, follower, _) -> held.heldFrom(follower));
+    }
+
+    /** Whether heartbeats have shown that no other leader had been elected by that time, unless this one had stepped down. */
+    public boolean hasOutlasted(long steadyNanos) {
+        return restsOn(promises, steadyNanos, Promises::heldAfter);
     }
 
     public void forEachFollower(IntConsumer action) {

@@ -2,7 +2,7 @@ package io.stillframe.raft;
 
 /**
  * Promises between nodes, renewed by node heartbeats: "for a short time I will not vote against your leaders". A
- * promise gets a new epoch whenever it has lapsed. It binds a follower only to a leader whose term it acknowledged, and
+ * promise may be revoked, and gets a new epoch whenever it has ended. It binds a follower only to a leader whose term it acknowledged, and
  * a leader counts it only in the epoch of that acknowledgement, so healing a partition cannot revive a dead lease.
  */
 public interface Promises {
@@ -11,8 +11,11 @@ public interface Promises {
     /** The epoch of this node's promise to another, or {@link #NO_EPOCH} if it has lapsed. */
     long givenTo(int node);
 
-    /** The epoch of another node's promise to this one, or {@link #NO_EPOCH} if it may have lapsed. Any thread. */
+    /** The epoch of another node's promise to this one, or {@link #NO_EPOCH} if its time is up. It may have been revoked. Any thread. */
     long heldFrom(int node);
+
+    /** The epoch in which the node answered a heartbeat that left after that time, or {@link #NO_EPOCH}. */
+    long heldAfter(int node, long steadyNanos);
 
     /** Whether it is worth sending to the node. This may be a tick out of date, so no lease may rest on it. */
     default boolean seemsAlive(int node) {

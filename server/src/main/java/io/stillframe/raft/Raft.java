@@ -138,11 +138,15 @@ public final class Raft {
      * takes that in once it is sure that no later term committed it, since a leader between the two could lack it.
      */
     public void onProvenCommitted(long index, long knownSinceTerm) {
-        if (leadership != null
-                && (leadership.term() > knownSinceTerm || leadership.lease().isValid())) {
-            commitThrough(index);
-            host.wake();
+        if (leadership == null) {
+            return;
         }
+        if (leadership.term() > knownSinceTerm) {
+            commitThrough(index);
+        } else {
+            leadership.hearOfCommit(index);
+        }
+        host.wake();
     }
 
     /** Tells the leader how much is committed, when its copy is too old to replace what was applied here. */

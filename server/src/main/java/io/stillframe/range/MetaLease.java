@@ -25,7 +25,7 @@ public interface MetaLease {
      */
     CompletableFuture<Void> commit(Map<String, byte @Nullable []> rows);
 
-    /** Whether no other node can have become leader by now, if this node's steady clock has missed no pause. */
+    /** Whether the lease's time is not yet up. Another node may have become leader within the last second. */
     boolean isHeld();
 
     /** Gives true if followers confirm that no other node had become leader when this was called. It trusts no clock. */

@@ -18,6 +18,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import io.stillframe.sim.Revocations;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import java.util.stream.IntStream;
 
 /**
@@ -32,6 +35,7 @@ public final class AddressScenario {
 
     private final Simulator simulator;
     private final TestCluster cluster;
+    private final Revocations revocations;
     private final boolean named;
     private final Duration dnsLagMax;
     private final List<Pod> pods;
@@ -41,6 +45,7 @@ public final class AddressScenario {
         this.simulator = simulator;
         new Elections(simulator);
         cluster = new TestCluster(simulator);
+        revocations = new Revocations(simulator);
         named = simulator.chance(0.6);
         dnsLagMax = Duration.ofMillis(simulator.pick(List.of(1, 1_000, 15_000)));
         pods = IntStream.range(0, simulator.pick(List.of(3, 3, 4, 5)))
@@ -206,11 +211,14 @@ public final class AddressScenario {
     }
 
     private void readFromEveryProcess() {
-        for (TestNode node : cluster.nodes) {
-            Ranges ranges = node.isUp() ? node.node.ranges() : null;
-            if (ranges != null) {
-                counters.forEach(counter -> counter.check(node, ranges.latestAtHand(counter.key)));
-            }
+        List<TestNode> running = cluster.nodes.stream()
+                .filter(node -> node.isUp() && node.node.ranges() != null)
+                .toList();
+        revocations.review(
+                running.stream().map(node -> node.node.ranges()).toList(),
+                running.stream().map(TestNode::id).toList());
+        for (TestNode node : running) {
+            counters.forEach(counter -> counter.check(node));
         }
         if (cluster.timelinesOfWriters().size() > 1) {
             simulator.fail("Two writers have no timeline in common", new IllegalStateException());
@@ -292,7 +300,7 @@ public final class AddressScenario {
                             () -> "a write of " + key + " took " + (simulator.nowNanos() - sentNanos) / 1e9 + " s");
                 }
                 if (failure == null) {
-                    requireAtLeast("an increment", value - 1);
+                    requireAtLeast(acknowledged, "an increment", value - 1);
                     acknowledged = value;
                     lastDoneSentNanos = sentNanos;
                 }
@@ -300,19 +308,31 @@ public final class AddressScenario {
             });
         }
 
-        void check(TestNode node, Version read) {
-            if (read != null) {
+        /** A lease alone must be enough, unless it may have been revoked. Then the read is confirmed, as a client's is. */
+        void check(TestNode node) {
+            Ranges ranges = node.node.ranges();
+            Version read = ranges.latestAtHand(key);
+            long least = acknowledged;
+            if (read != null && revocations.mayMislead(node.id())) {
+                ranges.serve(new Request.Get(List.of(key), Request.LATEST), response -> {
+                    if (response instanceof Response.Values values) {
+                        requireAtLeast(least, node.machine.name(), countIn(values.versions().getFirst()));
+                    }
+                });
+            } else if (read != null) {
                 simulator.count("reads under a lease");
-                requireAtLeast(
-                        node.machine.name(),
-                        read.isLive() ? Long.parseLong(new String(read.value(), StandardCharsets.UTF_8)) : 0);
+                requireAtLeast(least, node.machine.name(), countIn(read));
             }
         }
 
-        private void requireAtLeast(String reader, long seen) {
-            if (seen < acknowledged) {
+        private static long countIn(Version read) {
+            return read.isLive() ? Long.parseLong(new String(read.value(), StandardCharsets.UTF_8)) : 0;
+        }
+
+        private void requireAtLeast(long least, String reader, long seen) {
+            if (seen < least) {
                 simulator.fail(
-                        "%s saw %s at %d, after %d was acknowledged".formatted(reader, key, seen, acknowledged),
+                        "%s saw %s at %d, after %d was acknowledged".formatted(reader, key, seen, least),
                         new IllegalStateException());
             }
         }

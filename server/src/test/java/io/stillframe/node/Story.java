@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import io.stillframe.environment.Release;
 import java.util.function.Function;
 
 /**
@@ -32,6 +33,7 @@ final class Story {
     private final Map<Integer, TestNode> nodes = new HashMap<>();
     private final Map<TestNode, SimDisk> snapshots = new HashMap<>();
     private TestCluster cluster;
+    private int release = Release.CURRENT;
 
     void play(List<String> lines) {
         for (int number = 1; number <= lines.size(); number++) {
@@ -74,6 +76,7 @@ final class Story {
         switch (verb) {
             case "zones" ->
                 form(rest.stream().map(zone -> zone.equals("-") ? "" : zone).toList());
+            case "hold-upgrade" -> release = Release.PREVIOUS;
             case "replicas" -> place(rest);
             case "call-added-metadata-voters" -> renameAddedMetaVoters(rest);
             case "set" -> cluster.set(rest.getFirst(), rest.getLast());
@@ -102,7 +105,7 @@ final class Story {
 
     private void form(List<String> zones) {
         int founders = Math.min(3, zones.size());
-        cluster = TestCluster.inZones(zones.subList(0, founders).toArray(String[]::new));
+        cluster = TestCluster.withFounderOf(release, zones.subList(0, founders).toArray(String[]::new));
         for (String zone : zones.subList(founders, zones.size())) {
             cluster.add(zone).start();
             cluster.awaitServing();

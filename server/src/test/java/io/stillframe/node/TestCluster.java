@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import io.stillframe.environment.Release;
 import java.util.stream.Stream;
 
 /** Whole nodes in the simulator, driven as an operator and a client would. Time is virtual. */
@@ -69,8 +70,17 @@ final class TestCluster {
     }
 
     static TestCluster inZones(String... zones) {
+        return withFounderOf(Release.CURRENT, zones);
+    }
+
+    /** The first node reports this release. */
+    static TestCluster withFounderOf(int release, String... zones) {
         TestCluster cluster = new TestCluster();
-        Stream.of(zones).forEach(zone -> cluster.add(zone).start());
+        for (String zone : zones) {
+            TestNode node = cluster.add(zone);
+            node.release = cluster.nodes.size() == 1 ? release : node.release;
+            node.start();
+        }
         cluster.runFor(Duration.ofSeconds(1));
         cluster.call(new Admin.Init());
         cluster.awaitServing();

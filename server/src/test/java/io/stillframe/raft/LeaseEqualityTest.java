@@ -19,6 +19,11 @@ class LeaseEqualityTest {
         }
 
         @Override
+        public long heldAfter(int node, long steadyNanos) {
+            return NO_EPOCH;
+        }
+
+        @Override
         public boolean mayVote() {
             return true;
         }

@@ -16,6 +16,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.ArrayList;
+import io.stillframe.protocol.ByteWriter;
+import io.stillframe.range.peer.PeerCodec;
+import io.stillframe.range.peer.PeerFrame;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -27,8 +31,56 @@ class LeaseTest {
         cluster.cutOff(1);
         TestNode successor = cluster.leader("k");
 
+        CompletableFuture<Response> get = cluster.send(cluster.node(1), TestCluster.latest("k"));
+
         assertThat(successor.id).isNotEqualTo(1);
+        assertThat(cluster.node(1).ranges.readsAlone(Key.of("k"))).isFalse();
+        assertThat(cluster.await(get)).isInstanceOf(Response.Redirect.class);
         assertThat(cluster.holdsLease(cluster.node(1), "k")).isFalse();
+    }
+
+    @Test
+    void aRevokedPromiseComesBackInANewEpoch() {
+        TestNode former = replaceByRevoking();
+        cluster.lose((to, message) -> to == 1 && message instanceof PeerMessage.ForRange);
+
+        assertThat(cluster.await(cluster.send(former, TestCluster.latest("k"))))
+                .isInstanceOf(Response.Redirect.class);
+    }
+
+    @Test
+    void aLeaderWhoseLeaseWasRevokedLetsNoDiskInDoubtIn() {
+        TestNode former = replaceByRevoking();
+        List<PeerMessage> grants = new ArrayList<>();
+        cluster.lose((to, message) -> message instanceof PeerMessage.RejoinGrant ? grants.add(message) : to == 1);
+
+        askToRejoin(former);
+        cluster.run(200);
+        askToRejoin(former);
+        cluster.run(10);
+
+        assertThat(cluster.holdsLease(former, "k")).isTrue();
+        assertThat(grants).isEmpty();
+    }
+
+    private void askToRejoin(TestNode leader) {
+        long run = cluster.node(3).ranges.incarnation();
+        long position = cluster.node(3).wal.durablePosition();
+        List<PeerMessage> request = List.of(new PeerMessage.RejoinRequest(2, run));
+        ByteWriter out = new ByteWriter(64);
+        PeerCodec.write(out, new PeerFrame(3, run, 0, position, 0, 0, request, List.of()));
+        leader.ranges.receive(out.toBytes());
+    }
+
+    private TestNode replaceByRevoking() {
+        cluster.put("k", "old");
+        cluster.cutOff(1);
+        cluster.run(1);
+        Stream.of(2, 3).forEach(id -> cluster.node(id).ranges.onPortClosed(1));
+        cluster.put("k", "new");
+        cluster.heal();
+        assertThat(cluster.holdsLease(cluster.node(1), "k")).isTrue();
+        return cluster.node(1);
     }
 
     @Test
@@ -138,6 +190,7 @@ class LeaseTest {
         cluster.put("k", "old");
         cluster.cutOff(1);
         cluster.put("k", "new");
+        cluster.await("the promises to run out", () -> !cluster.holdsLease(cluster.node(1), "k"));
         cluster.heal();
         // Heartbeats get through first, so node 1 is given new promises before it hears of the new term.
         cluster.lose((to, message) -> to == 1 && message instanceof PeerMessage.ForRange);

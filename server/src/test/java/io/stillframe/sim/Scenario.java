@@ -57,6 +57,8 @@ public enum Scenario {
     BANK,
     /** A cluster with consumers of change feeds. */
     FEED,
+    /** A cluster with a bank, whose nodes keep taking each other for dead. */
+    FAILOVER,
     /** A cluster whose every seed has keys that expire. */
     EXPIRY,
     /** A cluster whose seed draws any features together, and perhaps a second one as its standby. */
@@ -175,6 +177,7 @@ public enum Scenario {
             case BANK -> new ClusterScenario(simulator, false, Extra.BANK).run();
             case FEED -> new ClusterScenario(simulator, false, Extra.FEEDS).run();
             case EXPIRY -> new ClusterScenario(simulator, false, Extra.EXPIRY).run();
+            case FAILOVER -> new ClusterScenario(simulator, false, Extra.FALSE_ALARMS, Extra.BANK).run();
             case FREE -> ClusterScenario.free(simulator).run();
             case ZONES -> new ClusterScenario(simulator, true).run();
         }

@@ -87,6 +87,17 @@ public final class SimNetwork {
         blocked.add(new Link(from.name(), to.name()));
     }
 
+    /** The same for a while, unless it is blocked already. */
+    public void blockFor(SimMachine from, SimMachine to, long nanos) {
+        Link link = new Link(from.name(), to.name());
+        if (blocked.add(link)) {
+            simulator.after(nanos, () -> {
+                blocked.remove(link);
+                List.copyOf(open).forEach(SimConnection::resume);
+            });
+        }
+    }
+
     /** As with a wrong MTU, a larger frame from the machine never arrives, and holds up the rest of its connection. */
     public void limitFramesFrom(SimMachine machine, int bytesMax) {
         frameBytesMax.put(machine.name(), bytesMax);

@@ -54,7 +54,10 @@ final class TimelineChange {
     /** Longer than the calls before a draft can take. */
     private static final Duration STALENESS_MAX = Duration.ofSeconds(15);
 
-    /** A lease can show company until it ends. The tenth is for timers that run fast. */
+    /** The tenth is for timers that run fast. */
+    private static final long LEASES_END_NANOS = TimelinePort.LEASE_LENGTH.toNanos() * 11 / 10;
+
+    /** A lease can show company until it ends. */
     private static final Duration COMPANY_ENDS = ClusterClock.COMPANY_LASTS
             .plus(TimelinePort.LEASE_LENGTH)
             .multipliedBy(11)
@@ -153,7 +156,9 @@ final class TimelineChange {
                 })
                 .thenCompose(bound -> {
                     long boundNanos = cluster.loop().nanoTime();
-                    return outlastShownTime(bound, boundNanos + shownAheadNanos(before))
+                    // A lease may have been revoked. It then shows only that nobody else led when it was last renewed.
+                    long renewalNanos = bound.silent().isEmpty() ? 0 : LEASES_END_NANOS;
+                    return holdTurnUntil(bound, boundNanos + Math.max(renewalNanos, shownAheadNanos(before)))
                             .thenCompose(_ -> outlastCompany(bound, before, boundNanos));
                 })
                 .thenCompose(after -> {
@@ -201,7 +206,10 @@ final class TimelineChange {
                 });
     }
 
-    /** How far beyond the new timeline's start a client may have been shown the time, before all clocks were lost. */
+    /**
+     * How far beyond the new timeline's start a client may have been shown the time, before all clocks were lost. It must run
+     * past that. Starting it there would put it ahead of right wall clocks, and expire keys early.
+     */
     private long shownAheadNanos(TimeSurvey before) {
         if (before.binding().isEmpty() || !before.isColdStart()) {
             return 0;
@@ -214,17 +222,14 @@ final class TimelineChange {
         return Math.max(0, unloggedNanos - before.jumpNanos());
     }
 
-    /**
-     * Lets the new timeline run past that. Starting it there would put it ahead of right wall clocks, and expire keys early.
-     * The questions keep the other nodes from beginning a change of their own.
-     */
-    private CompletableFuture<Void> outlastShownTime(TimeSurvey bound, long untilNanos) {
+    /** The questions keep the other nodes from beginning a change of their own. */
+    private CompletableFuture<Void> holdTurnUntil(TimeSurvey bound, long untilNanos) {
         if (cluster.loop().nanoTime() - untilNanos >= 0) {
             return CompletableFuture.allOf();
         }
         return Futures.delay(cluster.loop(), PROOF_PAUSE)
                 .thenCompose(_ -> askAll(bound.answering(), new SurveyTime(List.of(), false)))
-                .thenCompose(_ -> outlastShownTime(bound, untilNanos));
+                .thenCompose(_ -> holdTurnUntil(bound, untilNanos));
     }
 
     /**

@@ -257,7 +257,9 @@ final class Inbox {
 
     private void onRejoinRequest(int from, Replica replica, PeerMessage.RejoinRequest request) {
         Leadership leadership = replica.raft.leadership();
-        if (leadership != null && leadership.isConfirmedWithout(List.of(from))) {
+        // Every election that could count a forgotten vote was over before the first request, which is repeated.
+        long firstNanos = liveness.noteRejoinRequest(from);
+        if (leadership != null && leadership.isConfirmedWithout(List.of(from), firstNanos)) {
             messenger.send(from, new PeerMessage.RejoinGrant(replica.id, request.incarnation(), leadership.term()));
         }
     }

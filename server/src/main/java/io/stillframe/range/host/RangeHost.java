@@ -216,6 +216,20 @@ public final class RangeHost implements Ranges, AutoCloseable {
         return shared.services.liveness().rangeMates();
     }
 
+    /** See {@link Liveness#onPortClosed}. Any thread. */
+    public void onPortClosed(int peer) {
+        node.loop().execute(() -> {
+            if (!scheduler.isStopped()) {
+                shared.services.liveness().onPortClosed(peer);
+            }
+        });
+    }
+
+    /** See {@link Liveness#revocationsOf}. */
+    public long revocationsOf(int peer) {
+        return shared.services.liveness().revocationsOf(peer);
+    }
+
     /** See {@link Liveness#isForsaken}. */
     public boolean isForsaken() {
         return shared.services.liveness().isForsaken();

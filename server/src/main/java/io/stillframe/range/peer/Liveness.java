@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.util.Set;
 
 /**
@@ -23,10 +26,13 @@ import java.util.Set;
  *
  * <p>A heartbeat for each group would cost thousands of messages a second on an idle node, so leases rest on these. The
  * answer to a heartbeat promises not to vote against its sender's leaders. The giver counts the promise from when it
- * heard, and the holder from when it asked, less a margin. So the holder always lets go first, whatever the delay, and
- * no two clocks are ever compared.
+ * heard, and the holder from when it asked, less a margin. So the holder lets go first, whatever the delay, and no two
+ * clocks are ever compared.
  *
- * <p>A promise that has lapsed comes back in a new epoch, since its giver may have voted meanwhile. A restarted node
+ * <p>But the giver <i>revokes</i> a promise if its holder's port has closed, or the {@link FailureDetector} convicts it.
+ * To the holder that is like a pause that its clock has missed. See {@code journal/quick-failover.md}.
+ *
+ * <p>A promise that has ended comes back in a new epoch, since its giver may have voted meanwhile. A restarted node
  * has forgotten its promises, and so waits one out before it votes. See {@code journal/raft-core.md}.
  *
  * <p>Answers go to a node's address, so only the process there can hold a promise. One that {@linkplain #isStranger is
@@ -34,6 +40,8 @@ import java.util.Set;
  * leader's followers bound.
  */
 public final class Liveness implements Promises, Heartbeats {
+    private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
+
     public static final Duration TICK = Duration.ofMillis(50);
     public static final Duration PROMISE = Duration.ofSeconds(1);
 
@@ -43,8 +51,13 @@ public final class Liveness implements Promises, Heartbeats {
     /** The holder counts a promise as this much shorter, which covers steady clocks whose rates differ by 5%. */
     private static final long MARGIN_NANOS = Duration.ofMillis(60).toNanos();
 
+    private static final long HELD_NANOS = PROMISE_NANOS - MARGIN_NANOS;
+
     /** A gap this long between ticks means that this node stalled, and says nothing about its peers. */
     private static final long STALL_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** A heartbeat of a killed process may arrive this long after its port has closed. */
+    private static final long LAST_WORDS_NANOS = Duration.ofMillis(100).toNanos();
 
     /** What the ranges tell this class, and hear from it. */
     public interface Listener {
@@ -71,18 +84,22 @@ public final class Liveness implements Promises, Heartbeats {
     private final TimeExchange timeExchange;
     private final HealthExchange healthExchange;
     private final Listener listener;
+    private final FailureDetector detector;
+    private final BooleanSupplier mayRevoke;
     private final long startNanos;
 
     private long lastEpoch;
     private long lastTickNanos;
     private long lastHeartbeatNanos;
 
+    /** {@code mayRevoke} is false while a node may run a release that trusts promises to last. */
     public Liveness(
             Environment environment,
             DiskCheck diskCheck,
             Outbox outbox,
             ClusterClock clock,
             TimeExchange timeExchange,
+            BooleanSupplier mayRevoke,
             Listener listener) {
         this.environment = environment;
         this.diskCheck = diskCheck;
@@ -93,6 +110,8 @@ public final class Liveness implements Promises, Heartbeats {
         this.healthExchange = new HealthExchange(environment::steadyNanos);
         this.listener = listener;
         this.startNanos = environment.steadyNanos();
+        this.mayRevoke = mayRevoke;
+        this.detector = new FailureDetector(environment, peers.all(), startNanos);
         this.lastTickNanos = startNanos;
         this.lastHeartbeatNanos = startNanos - HEARTBEAT_NANOS;
         // Counting on from a random number keeps this run's epochs apart from those of earlier runs.
@@ -109,6 +128,13 @@ public final class Liveness implements Promises, Heartbeats {
     public long heldFrom(int node) {
         Peer peer = peers.find(node);
         return peer == null ? NO_EPOCH : peer.held.epochAt(environment.steadyNanos());
+    }
+
+    @Override
+    public long heldAfter(int node, long steadyNanos) {
+        Peer peer = peers.find(node);
+        Peer.Held held = peer == null ? null : peer.held;
+        return held != null && held.untilNanos() - HELD_NANOS - steadyNanos > 0 ? held.epoch() : NO_EPOCH;
     }
 
     /** It is asked several times for each entry, so it reads no clock. */
@@ -137,6 +163,12 @@ public final class Liveness implements Promises, Heartbeats {
         List<Peer> fellows =
                 peers.all().stream().filter(peer -> peer.sharesRanges).toList();
         return !fellows.isEmpty() && fellows.stream().allMatch(peer -> heldFrom(peer.id) == NO_EPOCH);
+    }
+
+    /** How many promises to the node this run has revoked. */
+    public long revocationsOf(int node) {
+        Peer peer = peers.find(node);
+        return peer == null ? 0 : peer.revocations;
     }
 
     public boolean refusesLeases(int node) {
@@ -229,6 +261,7 @@ public final class Liveness implements Promises, Heartbeats {
         if (isStranger(frame)) {
             return;
         }
+        peer.hearing.heard = true;
         peer.confirmedBytes = frame.receivedBytes();
         // Range loops may take frames out of order.
         if (frame.sentBytes() > peer.receivedBytes || peer.incarnation != frame.incarnation()) {
@@ -241,14 +274,17 @@ public final class Liveness implements Promises, Heartbeats {
             notePromisesOfFormerRun(peer);
             peer.formerIncarnation = peer.incarnation;
             peer.incarnation = frame.incarnation();
+            peer.askedToRejoinNanos = OptionalLong.empty();
+            peer.portClosedNanos = OptionalLong.empty();
             listener.onPeerChanged(peer.id, true);
         }
     }
 
     private void notePromisesOfFormerRun(Peer peer) {
-        if (peer.givenEpoch != NO_EPOCH || heldFrom(peer.id) != NO_EPOCH) {
+        boolean given = peer.mayCountOnPromise(environment.steadyNanos());
+        if (given || heldFrom(peer.id) != NO_EPOCH) {
             long heldUntil = heldFrom(peer.id) == NO_EPOCH ? peer.givenUntilNanos : peer.held.untilNanos();
-            boolean givenLonger = peer.givenEpoch != NO_EPOCH && peer.givenUntilNanos - heldUntil > 0;
+            boolean givenLonger = given && peer.givenUntilNanos - heldUntil > 0;
             peer.formerPromisesUntilNanos = OptionalLong.of(givenLonger ? peer.givenUntilNanos : heldUntil);
         }
     }
@@ -259,6 +295,24 @@ public final class Liveness implements Promises, Heartbeats {
      */
     public boolean mayFormerRunLead(PeerFrame frame) {
         return peers.get(frame.from()).mayFormerRunLead(environment.steadyNanos());
+    }
+
+    /** Takes note of a request to rejoin, and returns when the node's present run made its first. */
+    public long noteRejoinRequest(int node) {
+        Peer peer = peers.get(node);
+        if (peer.askedToRejoinNanos.isEmpty()) {
+            peer.askedToRejoinNanos = OptionalLong.of(environment.steadyNanos());
+        }
+        return peer.askedToRejoinNanos.getAsLong();
+    }
+
+    /** The node has closed its link, and its address takes no new one. */
+    public void onPortClosed(int node) {
+        Peer peer = peers.get(node);
+        if (peer.givenEpoch != NO_EPOCH && mayRevoke.getAsBoolean()) {
+            peer.portClosedNanos = OptionalLong.of(environment.steadyNanos());
+            revoke(peer, "has closed its port");
+        }
     }
 
     public void onHeartbeat(PeerFrame frame, Heartbeat heartbeat) {
@@ -272,12 +326,16 @@ public final class Liveness implements Promises, Heartbeats {
             return;
         }
         long now = environment.steadyNanos();
+        if (peer.portClosedNanos.isPresent() && now - peer.portClosedNanos.getAsLong() < LAST_WORDS_NANOS) {
+            return;
+        }
         if (peer.away || (heartbeat.refusesLeases() && !peer.refusesLeases)) {
             noteComingOrGoing(peer);
         }
         boolean renewed = peer.givenEpoch == NO_EPOCH;
         if (renewed) {
             peer.givenEpoch = ++lastEpoch;
+            peer.revoked = false;
         }
         peer.givenUntilNanos = now + PROMISE_NANOS;
         peer.wallOffsetNanos = heartbeat.wallNanos() - now;
@@ -328,7 +386,7 @@ public final class Liveness implements Promises, Heartbeats {
             // The peer took this run for a stranger, and the next heartbeat shows that it is none.
             sendHeartbeat(peer);
         }
-        long until = promise.sentNanos() + PROMISE_NANOS - MARGIN_NANOS;
+        long until = promise.sentNanos() + HELD_NANOS;
         if (peer.held.epoch() == NO_EPOCH || until - peer.held.untilNanos() > 0) {
             peer.held = new Peer.Held(promise.epoch(), until);
         }
@@ -340,6 +398,7 @@ public final class Liveness implements Promises, Heartbeats {
         boolean stalled = now - lastTickNanos > STALL_NANOS;
         lastTickNanos = now;
         boolean beat = now - lastHeartbeatNanos >= HEARTBEAT_NANOS;
+        detector.tick(now);
         for (Peer peer : peers.all()) {
             lapse(peer, now, stalled);
             announce(peer);
@@ -361,11 +420,24 @@ public final class Liveness implements Promises, Heartbeats {
         if (stalled) {
             peer.givenUntilNanos = Math.max(peer.givenUntilNanos - now, STALL_NANOS) + now;
         } else if (now - peer.givenUntilNanos > 0) {
-            peer.givenEpoch = NO_EPOCH;
-            peer.asksForHeartbeats = false;
-            peer.away = peer.sharesRanges;
-            listener.onPeerChanged(peer.id, false);
+            endPromise(peer);
+        } else if (peer.sharesRanges && peer.asksForHeartbeats && detector.convicts(peer) && mayRevoke.getAsBoolean()) {
+            revoke(peer, "is silent");
         }
+    }
+
+    private void revoke(Peer peer, String why) {
+        peer.revoked = true;
+        peer.revocations++;
+        endPromise(peer);
+        LOG.info("Node {} {}, so this node is free to elect other leaders", peer.id, why);
+    }
+
+    private void endPromise(Peer peer) {
+        peer.givenEpoch = NO_EPOCH;
+        peer.asksForHeartbeats = false;
+        peer.away = peer.sharesRanges;
+        listener.onPeerChanged(peer.id, false);
     }
 
     private void noteComingOrGoing(Peer peer) {

@@ -28,6 +28,16 @@ final class Peer {
     long givenEpoch = Promises.NO_EPOCH;
     long givenUntilNanos;
 
+    /** Whether that promise was ended before its time, which its holder may not know. */
+    boolean revoked;
+
+    long revocations;
+
+    /** When its present run was found to have closed its port. */
+    OptionalLong portClosedNanos = OptionalLong.empty();
+
+    final FailureDetector.Hearing hearing = new FailureDetector.Hearing();
+
     long incarnation;
 
     /** The run that the present one took over from. */
@@ -35,6 +45,9 @@ final class Peer {
 
     /** Until when a promise to or from that run may have been counted on. */
     OptionalLong formerPromisesUntilNanos = OptionalLong.empty();
+
+    /** When its present run first asked to rejoin a range. */
+    OptionalLong askedToRejoinNanos = OptionalLong.empty();
 
     /** Whether it fell silent while it shared a range with this node, and has not been heard from since. */
     boolean away;
@@ -62,6 +75,11 @@ final class Peer {
 
     Peer(int id) {
         this.id = id;
+    }
+
+    /** Whether the peer may believe that it holds a promise from this node. */
+    boolean mayCountOnPromise(long nowNanos) {
+        return givenEpoch != Promises.NO_EPOCH || (revoked && nowNanos - givenUntilNanos <= 0);
     }
 
     boolean mayFormerRunLead(long nowNanos) {

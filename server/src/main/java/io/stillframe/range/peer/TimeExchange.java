@@ -102,7 +102,7 @@ public final class TimeExchange {
         long nowNanos = environment.steadyNanos();
         List<Partners.Run> runs = new ArrayList<>();
         for (Peer peer : outbox.peers.all()) {
-            if (peer.givenEpoch != Promises.NO_EPOCH || peer.held.epochAt(nowNanos) != Promises.NO_EPOCH) {
+            if (peer.mayCountOnPromise(nowNanos) || peer.held.epochAt(nowNanos) != Promises.NO_EPOCH) {
                 runs.add(new Partners.Run(peer.id, peer.incarnation));
             }
             if (peer.mayFormerRunLead(nowNanos)) {

@@ -184,7 +184,7 @@ public final class LocalTimelines implements TimelinePort {
     /** The voters on which a lease rests, if they are a bare majority. */
     private List<Integer> indispensable(Leadership leadership, List<Integer> voters) {
         List<Integer> needed = voters.stream()
-                .filter(voter -> voter == node.id() || !leadership.isConfirmedWithout(List.of(voter)))
+                .filter(voter -> voter == node.id() || !leadership.holdsLeaseWithout(List.of(voter)))
                 .toList();
         return needed.size() > voters.size() / 2 ? needed : List.of();
     }
@@ -254,7 +254,7 @@ public final class LocalTimelines implements TimelinePort {
         Leadership leadership = replica.raft.leadership();
         return leadership != null
                 && replica.view().holdsLease()
-                && leadership.isConfirmedWithout(silent)
+                && leadership.holdsLeaseWithout(silent)
                 && isMinority(silent, replica.descriptor().voters());
     }
 

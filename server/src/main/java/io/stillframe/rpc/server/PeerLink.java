@@ -24,26 +24,33 @@ final class PeerLink {
     private static final int HELLO_TICKS = 100;
     private static final int IDLE_TICKS = 600;
     private static final int REFUSED_TICKS = 10;
+    /** A closed port refuses within a round trip. */
+    private static final int REFUSAL_TICKS = 5;
+
     private static final int PACKET_BYTES = 1400;
 
     private final String address;
     private final Consumer<Boolean> onGreeting;
+    private final Consumer<PeerLink> onLost;
     private final Connection connection;
     private final AtomicInteger bytesSinceTick = new AtomicInteger();
     private final AtomicInteger uncountedPackets = new AtomicInteger();
     private volatile boolean warnedOfSize;
+    private volatile boolean abandoned;
 
     // The rest belongs to the loop.
     private final Silence silence = new Silence();
     private boolean greeted;
     private boolean unconfirmed;
     private boolean closed;
+    private int ticks;
     private int idleTicks;
     private int ticksBeforeRetry;
     private long countedResent;
 
-    /** {@code onGreeting} hears whether the peer has accepted the link. */
-    PeerLink(Network network, Loop loop, String address, Hello hello, Consumer<Boolean> onGreeting) {
+    /** {@code onGreeting} hears whether the peer has accepted the link, and {@code onLost} if it ends other than by {@link #close}. */
+    PeerLink(Network network, Loop loop, String address, Hello hello, Consumer<Boolean> onGreeting, Consumer<PeerLink> onLost) {
+        this.onLost = onLost;
         this.address = address;
         this.onGreeting = onGreeting;
         connection = network.connect(address, loop, new Inbound());
@@ -69,6 +76,7 @@ final class PeerLink {
         if (closed) {
             return ticksBeforeRetry-- > 0;
         }
+        ticks = Math.min(ticks + 1, REFUSAL_TICKS);
         int bytes = bytesSinceTick.getAndSet(0);
         silence.onSent(bytes);
         idleTicks = bytes == 0 ? idleTicks + 1 : 0;
@@ -95,7 +103,18 @@ final class PeerLink {
         return greeted && silence.isHopeless(DEAD_TICKS);
     }
 
+    /** Whether the peer greeted, and the link has seen a tick. */
+    boolean wasEstablished() {
+        return greeted && ticks > 0;
+    }
+
+    /** Whether a link that is lost met a closed port, or a proxy in front of one. */
+    boolean wasRefused() {
+        return !greeted && ticks < REFUSAL_TICKS;
+    }
+
     void close() {
+        abandoned = true;
         connection.close();
     }
 
@@ -126,6 +145,9 @@ final class PeerLink {
         public void onClosed(String reason) {
             LOG.debug("The link to {} closed: {}", address, reason);
             closed = true;
+            if (!abandoned) {
+                onLost.accept(PeerLink.this);
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class PeerLinks implements AutoCloseable {
     private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
     private final Loop.Timer ticker;
     private volatile boolean closed;
+    private volatile IntConsumer onPortClosed = _ -> {};
 
     /** Hears what has been sent to a node. */
     public interface PacketCounter {
@@ -49,10 +51,15 @@ public final class PeerLinks implements AutoCloseable {
 
     /** Sends a frame, which must not be empty, or drops it. It never blocks. */
     public void send(int node, int lane, byte[] frame) {
-        Dialled dialled = closed ? null : links.computeIfAbsent(new Target(node, lane), this::open);
+        Dialled dialled = closed ? null : links.computeIfAbsent(new Target(node, lane), target -> open(target, false));
         if (dialled != null) {
             dialled.link.send(frame);
         }
+    }
+
+    /** The listener hears, on the links' loop, of a node that has ended a link and refused the next. A killed one does. */
+    public void watchPorts(IntConsumer listener) {
+        onPortClosed = listener;
     }
 
     /** Whether the node, when it last answered, refused the link. Any thread may ask. */
@@ -92,13 +99,25 @@ public final class PeerLinks implements AutoCloseable {
         return lasts;
     }
 
-    private @Nullable Dialled open(Target target) {
+    /** A link that breaks is dialled again at once, which tells a reset connection from a process that has ended. */
+    private void onLost(Target target, PeerLink link, boolean wasRedial) {
+        if (closed) {
+            return;
+        }
+        if (link.wasEstablished()) {
+            links.computeIfPresent(target, (_, dialled) -> dialled.link == link ? open(target, true) : dialled);
+        } else if (wasRedial && link.wasRefused()) {
+            onPortClosed.accept(target.node);
+        }
+    }
+
+    private @Nullable Dialled open(Target target, boolean isRedial) {
         String address = addressOf.apply(target.node);
         if (address == null) {
             return null;
         }
         Hello hello = Hello.of(self, target.node);
         return new Dialled(
-                address, new PeerLink(network, loop, address, hello, answer -> accepted.put(target.node, answer)));
+                address, new PeerLink(network, loop, address, hello, answer -> accepted.put(target.node, answer), link -> onLost(target, link, isRedial)));
     }
 }

@@ -78,6 +78,9 @@ public final class ClusterScenario {
         Misreader misreader = new Misreader(world, terminal, nemesis.unsound());
         List<FeedConsumer> consumers = FeedConsumer.startAll(world);
         Prober prober = new Prober(world, hosts);
+        if (world.shape().has(Extra.FALSE_ALARMS)) {
+            new FalseAlarms(simulator, hosts, () -> healed);
+        }
         Operator operator = new Operator(world, terminal, nemesis);
         WholeCheck wholeCheck = new WholeCheck(world, terminal, hosts);
         List<Activity> activities = new ArrayList<>();

@@ -22,6 +22,8 @@ public enum Extra {
     BANK(0.4),
     /** Consumers follow change feeds. */
     FEEDS(0),
+    /** Nodes revoke their promises to peers that are well. */
+    FALSE_ALARMS(0),
     ROLLBACKS(Rollbacks::new),
     IMPORTS(Imports::new),
     /** A schedule, which may be continuous and may merge its fulls, with every backup restored as it appears. */

@@ -24,27 +24,22 @@ final class Owners {
     private final Simulator simulator;
     private final List<Host> hosts;
     private final List<Integer> lost;
+    private final SoleLeases leases;
 
     /** The list of lost nodes may grow. */
     Owners(Simulator simulator, List<Host> hosts, List<Integer> lost) {
         this.simulator = simulator;
         this.hosts = hosts;
         this.lost = lost;
+        leases = new SoleLeases(simulator, hosts);
     }
 
     void watch() {
-        List<Span> leased = new ArrayList<>();
+        leases.check(hosts.stream().filter(host -> !lost.contains(host.nodeId())).toList());
         for (Host host : hosts) {
             Ranges ranges = host.ranges();
             if (ranges != null && lost.contains(host.nodeId())) {
                 probe(host, ranges, Key.of(simulator.pick(Clerks.GROUPS) + simulator.pick(List.of("count", "absent"))));
-            } else if (ranges != null) {
-                for (Span span : ranges.leaseTime().spans()) {
-                    if (leased.stream().anyMatch(span::overlaps)) {
-                        throw new AssertionError(host.machine + " is not alone in holding a lease on " + span);
-                    }
-                    leased.add(span);
-                }
             }
         }
         simulator.after(PERIOD.toNanos(), this::watch);

@@ -25,6 +25,7 @@ final class Prober {
     private final World world;
     private final Simulator simulator;
     private final List<Host> hosts;
+    private final SoleLeases leases;
 
     /** Reads wake idle replicas, which could hide one that would never wake by itself. */
     private boolean reads;
@@ -33,6 +34,7 @@ final class Prober {
         this.world = world;
         this.hosts = hosts;
         simulator = world.simulator();
+        leases = new SoleLeases(simulator, hosts);
         reads = simulator.chance(0.5);
         probe();
     }
@@ -43,14 +45,12 @@ final class Prober {
     }
 
     private void probe() {
-        List<Span> leased = new ArrayList<>();
+        leases.check(hosts);
         List<ClusterClock> leaseholders = new ArrayList<>();
         for (Host host : hosts) {
             Ranges ranges = host.ranges();
             if (ranges != null) {
-                List<Span> spans = ranges.leaseTime().spans();
-                requireSoleLeases(host, spans, leased);
-                if (!spans.isEmpty()) {
+                if (!ranges.leaseTime().spans().isEmpty()) {
                     leaseholders.add(ranges.timelines().clock());
                 }
                 probeReplica(host, ranges, simulator.pick(world.keys().all));
@@ -58,15 +58,6 @@ final class Prober {
         }
         requireOneTime(leaseholders);
         simulator.after(PERIOD.toNanos(), this::probe);
-    }
-
-    private static void requireSoleLeases(Host host, List<Span> spans, List<Span> leased) {
-        for (Span span : spans) {
-            if (leased.stream().anyMatch(span::overlaps)) {
-                throw new AssertionError(host.machine + " is not alone in holding a lease on " + span);
-            }
-            leased.add(span);
-        }
     }
 
     /** Users seldom write at the very moment at which two clocks disagree, so the clocks are compared too. */

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** The plainest heartbeats that keep the {@link Promises} contract. */
 final class Heartbeats implements Promises {
-    private static final long PROMISE_NANOS = 600_000_000;
+    static final long PROMISE_NANOS = 600_000_000;
     private static final long TRUSTED_NANOS = 590_000_000;
 
     private final Member member;
@@ -14,6 +14,7 @@ final class Heartbeats implements Promises {
     private final long startNanos;
     private final Promise[] given;
     private final Promise[] held;
+    private final long[] heldAskedNanos;
     private final int[] peerBoots;
     private long lastEpoch;
     private long lastDigest;
@@ -29,6 +30,7 @@ final class Heartbeats implements Promises {
         given = new Promise[network.serverCount() + 1];
         Arrays.fill(given, new Promise(NO_EPOCH, startNanos));
         held = given.clone();
+        heldAskedNanos = new long[given.length];
         peerBoots = new int[given.length];
     }
 
@@ -43,21 +45,32 @@ final class Heartbeats implements Promises {
     }
 
     @Override
+    public long heldAfter(int node, long steadyNanos) {
+        return heldAskedNanos[node] - steadyNanos > 0 ? held[node].epoch() : NO_EPOCH;
+    }
+
+    void revoke(int node) {
+        given[node] = new Promise(NO_EPOCH, member.nanoTime());
+        wakeOnChange();
+    }
+
+    @Override
     public boolean mayVote() {
         return member.nanoTime() - startNanos > PROMISE_NANOS;
     }
 
     void beat() {
         long sentNanos = member.nanoTime();
+        long askedNanos = member.steadyNanos();
         for (int peer = 1; peer < given.length; peer++) {
             if (peer != member.self()) {
-                network.send(member.self(), peer, receiver -> receiver.heartbeats.onBeat(this, sentNanos));
+                network.send(member.self(), peer, receiver -> receiver.heartbeats.onBeat(this, sentNanos, askedNanos));
             }
         }
         wakeOnChange();
     }
 
-    private void onBeat(Heartbeats sender, long sentNanos) {
+    private void onBeat(Heartbeats sender, long sentNanos, long askedNanos) {
         int from = sender.member.self();
         if (sender.boot > peerBoots[from]) {
             peerBoots[from] = sender.boot;
@@ -69,6 +82,7 @@ final class Heartbeats implements Promises {
         network.send(member.self(), from, receiver -> {
             if (receiver.heartbeats == sender && promise.untilNanos() - sender.held[member.self()].untilNanos() > 0) {
                 sender.held[member.self()] = promise;
+                sender.heldAskedNanos[member.self()] = askedNanos;
             }
         });
     }

@@ -31,6 +31,7 @@ public final class RaftScenario {
     private final Duration faultGapMax;
     private final Duration requestGapMax;
     private final double ambushRate;
+    private final double revocationRate;
     private boolean faulty = true;
 
     public RaftScenario(Simulator simulator) {
@@ -39,6 +40,7 @@ public final class RaftScenario {
         network = new Datagrams(simulator, servers);
         safety = new Safety(simulator, this::maybeAmbush);
         ambushRate = simulator.pick(List.of(0.0, 0.2, 0.6));
+        revocationRate = simulator.pick(List.of(0.0, 0.5));
         logOptions = new WalOptions(1024L << random.nextInt(6), 512, 1024, 256L << random.nextInt(8));
         faultGapMax = Duration.ofMillis(400L << random.nextInt(4));
         requestGapMax = Duration.ofMillis(50L << random.nextInt(7));
@@ -106,6 +108,9 @@ public final class RaftScenario {
         boolean atLeader = !leaders.isEmpty() && random.nextBoolean();
         Server victim = atLeader ? servers.get(simulator.pick(leaders).self() - 1) : simulator.pick(servers);
         long lengthNanos = simulator.between(Duration.ofMillis(50), Duration.ofSeconds(3));
+        if (simulator.chance(revocationRate)) {
+            revokePromisesTo(victim);
+        }
         switch (random.nextInt(11)) {
             case 7 -> leaders.forEach(this::strandWithAmnesia);
             case 0, 1 ->
@@ -122,6 +127,12 @@ public final class RaftScenario {
             default -> disturb(victim, lengthNanos);
         }
         simulator.after(random.nextLong(faultGapMax.toNanos()), this::injectFaults);
+    }
+
+    private void revokePromisesTo(Server holder) {
+        simulator.count("revocations");
+        safety.onRevoked(holder.id);
+        running().stream().filter(_ -> simulator.chance(0.8)).forEach(giver -> giver.heartbeats.revoke(holder.id));
     }
 
     private void disturb(Server victim, long lengthNanos) {
@@ -158,6 +169,9 @@ public final class RaftScenario {
         if (faulty && simulator.chance(ambushRate)) {
             simulator.network().heal();
             servers.forEach(server -> sever(leader, server));
+            if (simulator.chance(revocationRate)) {
+                simulator.after(0, () -> revokePromisesTo(servers.get(leader.self() - 1)));
+            }
         }
     }
 

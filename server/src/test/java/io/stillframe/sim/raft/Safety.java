@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 
 /** What must hold at every moment, checked with knowledge of all members at once. */
@@ -19,6 +20,11 @@ final class Safety {
     private final NavigableMap<Long, Leadership> leaders = new TreeMap<>();
     private final Map<Slot, Content> sent = new HashMap<>();
     private final NavigableMap<Long, Commit> commits = new TreeMap<>();
+    private final Map<Integer, Long> revokedNanos = new HashMap<>();
+
+    /** For each leader that has been replaced, the time on its own clock at which that was first seen. */
+    private final Map<Leadership, Long> replacedNanos = new IdentityHashMap<>();
+
     private long newestCommittingTerm;
 
     private record Slot(long index, long term) {}
@@ -81,13 +87,26 @@ final class Safety {
         requireSameContent(before.term(), entry);
     }
 
-    /** Stronger than "never two leases": while one is valid, no later leader has even been elected. */
+    void onRevoked(int holder) {
+        revokedNanos.put(holder, simulator.nowNanos());
+    }
+
+    /**
+     * Stronger than "never two leases": while one is valid, no later leader has even been elected. If a promise has been
+     * revoked that may be so, but heartbeats never confirm the lease beyond that election.
+     */
     void checkLeases(List<Server> servers) {
         for (Server server : servers) {
             Member member = server.member;
             Leadership leadership = member == null ? null : member.raft.leadership();
-            if (leadership != null && leadership.lease().isValid()) {
-                require(leadership.term() == leaders.lastKey(), "no leader is elected during a lease", member);
+            if (leadership != null && leadership.term() < leaders.lastKey()) {
+                long replaced = replacedNanos.computeIfAbsent(leadership, _ -> member.steadyNanos());
+                require(!leadership.lease().hasOutlasted(replaced), "a replaced leader is never confirmed", member);
+                if (leadership.lease().isValid()) {
+                    Long revoked = revokedNanos.get(member.self());
+                    boolean isExcused = revoked != null && simulator.nowNanos() - revoked < Heartbeats.PROMISE_NANOS;
+                    require(isExcused, "no leader is elected during a lease", member);
+                }
             }
         }
     }
