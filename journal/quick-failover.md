@@ -8,7 +8,7 @@ and 700 ms after a freeze or a cut. Lost packets and short pauses must elect nob
 | A shorter promise, of 400 ms | No proof changes. But a lease then lapses whenever one node stalls that long, a far follower hardly holds one, and a kill costs as much as a freeze. Reasoned |
 | End a promise after 120 ms of silence, with heartbeats every 30 ms | An earlier prototype: 362 to 504 ms for reads. It lapsed falsely 25 times in 12 s of packet loss, and each heartbeat stops all range loops |
 | A firm first part of each promise, on which clocks may still count | It needs heartbeats well within that part, and so never holds at a distance. Reasoned |
-| **The promise stays a second, and its giver may revoke it at any time** | Built. No new message, timer or heartbeat |
+| **The promise stays a second, and its giver may revoke it at any time** | Built. No more timers or heartbeats, and no message until a peer falls silent |
 
 ## When a node revokes
 
@@ -20,10 +20,15 @@ and 700 ms after a freeze or a cut. Lost packets and short pauses must elect nob
 | Danger | Rule |
 |---|---|
 | The node itself stalls or is cut off, and blames everybody | Silence counts only while the node runs and hears some other peer |
-| One bad link | An election needs a majority to have revoked. One node's mistake costs pre-votes |
+| One bad link | From 150 ms before it would revoke, a node asks its other peers at each tick. One must miss the peer too, and none may hear it |
 | A lossy link, or a host that keeps withholding the processor | A peer may be silent for 250 ms longer than it was at any time in the last 15 s |
 | Elections overload the next node | Silences that begin within 5 s of a conviction get the whole second. A zone's nodes fall silent together |
 | A heartbeat of a killed process arrives after its port has closed | It is ignored for 100 ms. Without that, one simulated kill took 980 ms |
+
+The first build asked nobody, since an election needs a majority to have revoked anyway. But a follower stays free until its leader has probed it again, so two mistakes need not coincide. On 40 simulated nodes whose
+links stalled for up to 1.5 s now and then, it revoked 256 times in 42 s, and `ManyRangesTest` lost its metadata leader. With the question, the same run has 2 in 35 s.
+
+A leader that sends but hears nothing, or that some peer still hears, is replaced as slowly as before.
 
 ## Why it is safe
 

@@ -172,6 +172,8 @@ final class Inbox {
                 }
                 case PeerMessage.PromiseQuery query -> liveness.onQuery(frame, query);
                 case PeerMessage.PromiseAnswer answer -> confirmations.onAnswer(frame.from(), answer);
+                case PeerMessage.SilenceQuery query -> liveness.onSilenceQuery(frame, query);
+                case PeerMessage.SilenceAnswer answer -> liveness.onSilenceAnswer(answer);
                 case PeerMessage.TimeQuery query -> timeExchange.onQuery(frame, query);
                 case PeerMessage.TimeAnswer answer -> timeExchange.onAnswer(frame.from(), answer);
                 case ForRange forRange -> {

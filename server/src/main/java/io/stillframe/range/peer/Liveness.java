@@ -406,9 +406,33 @@ public final class Liveness implements Promises, Heartbeats {
                 sendHeartbeat(peer);
             }
         }
+        askAboutSuspects(now);
         if (beat) {
             lastHeartbeatNanos = now;
             followWallClocks(now);
+        }
+    }
+
+    /** Nobody is convicted without an answer. */
+    private void askAboutSuspects(long now) {
+        List<Integer> suspects = detector.suspects();
+        if (suspects.isEmpty() || !mayRevoke.getAsBoolean()) {
+            return;
+        }
+        for (Peer peer : peers.all()) {
+            if (peer.givenEpoch != NO_EPOCH && !suspects.contains(peer.id)) {
+                outbox.sendNow(peer.id, Lane.HEARTBEAT, new PeerMessage.SilenceQuery(now, suspects));
+            }
+        }
+    }
+
+    public void onSilenceQuery(PeerFrame frame, PeerMessage.SilenceQuery query) {
+        outbox.sendNow(frame.from(), Lane.HEARTBEAT, detector.answer(frame.incarnation(), query));
+    }
+
+    public void onSilenceAnswer(PeerMessage.SilenceAnswer answer) {
+        if (answer.incarnation() == outbox.incarnation) {
+            detector.onAnswer(answer);
         }
     }
 
@@ -421,7 +445,7 @@ public final class Liveness implements Promises, Heartbeats {
             peer.givenUntilNanos = Math.max(peer.givenUntilNanos - now, STALL_NANOS) + now;
         } else if (now - peer.givenUntilNanos > 0) {
             endPromise(peer);
-        } else if (peer.sharesRanges && peer.asksForHeartbeats && detector.convicts(peer) && mayRevoke.getAsBoolean()) {
+        } else if (detector.convicts(peer)) {
             revoke(peer, "is silent");
         }
     }

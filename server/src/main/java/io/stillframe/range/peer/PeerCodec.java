@@ -33,6 +33,8 @@ import io.stillframe.range.peer.PeerMessage.TimeQuery;
 import io.stillframe.range.peer.PeerMessage.Verdict;
 import io.stillframe.storage.run.CopiedSlice;
 import java.util.ArrayList;
+import io.stillframe.range.peer.PeerMessage.SilenceAnswer;
+import io.stillframe.range.peer.PeerMessage.SilenceQuery;
 import java.util.List;
 
 /** The binary form of {@link PeerFrame}. */
@@ -105,6 +107,12 @@ public final class PeerCodec {
                 out.writeByte(13).writeLong(answer.incarnation());
                 out.writeVarint(answer.round()).writeLong(answer.epoch());
             }
+            case SilenceQuery query -> writeNodes(out.writeByte(14).writeLong(query.sentNanos()), query.nodes());
+            case SilenceAnswer answer -> {
+                out.writeByte(15).writeLong(answer.incarnation()).writeLong(answer.sentNanos());
+                writeNodes(out, answer.heard());
+                writeNodes(out, answer.missed());
+            }
             case Heartbeat beat -> {
                 out.writeByte(2).writeLong(beat.sentNanos()).writeLong(beat.wallNanos());
                 out.writeBoolean(beat.sharesRanges()).writeBoolean(beat.refusesLeases());
@@ -116,6 +124,10 @@ public final class PeerCodec {
         }
     }
 
+    private static void writeNodes(ByteWriter out, List<Integer> nodes) {
+        out.writeList(nodes, (to, node) -> to.writeVarint(node));
+    }
+
     private static PeerMessage readMessage(ByteReader in) {
         return switch (in.readByte()) {
             case 1 -> readForRange(in, in.readVarint());
@@ -125,6 +137,9 @@ public final class PeerCodec {
             case 11 -> new TimeAnswer(in.readLong(), in.readLong(), ReadingsCodec.read(in));
             case 12 -> new PromiseQuery(in.readVarint());
             case 13 -> new PromiseAnswer(in.readLong(), in.readVarint(), in.readLong(), ClusterClock.UNKNOWN);
+            case 14 -> new SilenceQuery(in.readLong(), in.readList(ByteReader::readInt));
+            case 15 ->
+                new SilenceAnswer(in.readLong(), in.readLong(), in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
             default -> throw ByteReader.malformed("unknown node message");
         };
     }

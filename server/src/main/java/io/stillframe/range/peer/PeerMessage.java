@@ -46,6 +46,13 @@ public sealed interface PeerMessage {
      */
     record PromiseAnswer(long incarnation, long round, long epoch, long latest) implements OfConfirmation {}
 
+    /** Asks whether the receiver has missed these nodes too. */
+    record SilenceQuery(long sentNanos, List<Integer> nodes) implements PeerMessage {}
+
+    /** Echoes the run that asked, and its time. */
+    record SilenceAnswer(long incarnation, long sentNanos, List<Integer> heard, List<Integer> missed)
+            implements PeerMessage {}
+
     record TimeQuery(long sentNanos) implements PeerMessage {}
 
     /** Answers a query or a heartbeat, whose sender and time it echoes. */
