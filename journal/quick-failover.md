@@ -26,7 +26,8 @@ and 700 ms after a freeze or a cut. Lost packets and short pauses must elect nob
 | A heartbeat of a killed process arrives after its port has closed | It is ignored for 100 ms. Without that, one simulated kill took 980 ms |
 
 The first build asked nobody, since an election needs a majority to have revoked anyway. But a follower stays free until its leader has probed it again, so two mistakes need not coincide. On 40 simulated nodes whose
-links stalled for up to 1.5 s now and then, it revoked 256 times in 42 s, and `ManyRangesTest` lost its metadata leader. With the question, the same run has 2 in 35 s.
+links stalled for up to 1.5 s now and then, it revoked 256 times in 42 s. With the question, the same run has 2 in 35 s. We had looked because `ManyRangesTest` lost its metadata leader on that network.
+It still did afterwards, and the cause was then [the judge of leaders](who-may-lead.md#what-went-wrong-on-the-way).
 
 A leader that sends but hears nothing, or that some peer still hears, is replaced as slowly as before.
 

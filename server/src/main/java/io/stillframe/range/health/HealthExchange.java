@@ -41,9 +41,18 @@ public final class HealthExchange {
             int node, long roundTripNanos, boolean refusesLeases, @Nullable HealthReport report) {
         long nowNanos = steadyNanos.getAsLong();
         Link link = links.computeIfAbsent(node, _ -> new Link(nowNanos));
-        link.history.onAnswer(roundTripNanos, nowNanos);
+        link.history.onAnswer(roundTripNanos, nowNanos, sinceNanos -> isShared(link, sinceNanos, nowNanos));
         link.refusesLeases = refusesLeases;
         link.report = report;
+    }
+
+    /** Whether half of the other links that were in use had a gap too. Links that stall one by one say nothing of this node. */
+    private boolean isShared(Link link, long sinceNanos, long nowNanos) {
+        List<LinkHistory> others = links.values().stream()
+                .filter(other -> other != link && sinceNanos - other.history.answeredNanos() < SILENCE_NANOS)
+                .map(other -> other.history)
+                .toList();
+        return 2 * others.stream().filter(other -> other.hadGapSince(sinceNanos, nowNanos)).count() >= others.size();
     }
 
     public synchronized void onPackets(int node, long sent, long resent) {

@@ -1,6 +1,7 @@
 package io.stillframe.range.health;
 
 import java.time.Duration;
+import java.util.function.LongPredicate;
 import java.util.Arrays;
 
 /** The last twelve seconds of the traffic with one peer, in windows of half a second. The newest comes first. */
@@ -16,6 +17,9 @@ final class LinkHistory {
 
     /** These count twice, so that a second one stands out even among peers with a few short ones. */
     private static final long LONG_PAUSE_MILLIS_MIN = 300;
+
+    /** Gaps on two links that have this much in common are one pause. */
+    private static final long SHARED_GAP_NANOS = Duration.ofMillis(USUAL_GAP_MILLIS + 50).toNanos();
 
     /** One pause, and the backlog after it. */
     private static final int WINDOWS_OF_A_PAUSE = 3;
@@ -37,21 +41,41 @@ final class LinkHistory {
     private long windowStartNanos;
     private long answeredNanos;
 
+    /** The last gap between answers that was long enough to share. */
+    private long gapStartNanos;
+
+    private long gapEndNanos;
+
     LinkHistory(long nowNanos) {
         windowStartNanos = nowNanos;
         answeredNanos = nowNanos;
+        gapStartNanos = nowNanos;
+        gapEndNanos = nowNanos;
     }
 
-    /** A gap between answers shows a pause of either node, as well as of the network between them. */
-    void onAnswer(long roundTripNanos, long nowNanos) {
+    /**
+     * A gap between answers shows a pause of either node, as well as of the network between them. It is held against this node
+     * only if its other links had it too, which {@code isShared} tells from its start.
+     */
+    void onAnswer(long roundTripNanos, long nowNanos, LongPredicate isShared) {
         advance(nowNanos);
         long micros = Math.max(1, roundTripNanos / 1_000);
         leastRoundTripMicros[0] = leastRoundTripMicros[0] == 0 ? micros : Math.min(leastRoundTripMicros[0], micros);
         long lateMillis = (nowNanos - answeredNanos) / 1_000_000 - USUAL_GAP_MILLIS;
         long weight = lateMillis >= LONG_PAUSE_MILLIS_MIN ? 2 * lateMillis : lateMillis;
-        pauseMillis[0] += lateMillis >= PAUSE_MILLIS_MIN ? weight : 0;
+        pauseMillis[0] += lateMillis >= PAUSE_MILLIS_MIN && isShared.test(answeredNanos) ? weight : 0;
         nearPauseMillis[0] += lateMillis >= NEAR_PAUSE_MILLIS_MIN ? weight : 0;
+        if (nowNanos - answeredNanos >= SHARED_GAP_NANOS) {
+            gapStartNanos = answeredNanos;
+            gapEndNanos = nowNanos;
+        }
         answeredNanos = nowNanos;
+    }
+
+    /** Whether this link has had a gap since that time, or is in one. */
+    boolean hadGapSince(long sinceNanos, long nowNanos) {
+        return Math.min(nowNanos - answeredNanos, nowNanos - sinceNanos) >= SHARED_GAP_NANOS
+                || Math.min(gapEndNanos - gapStartNanos, gapEndNanos - sinceNanos) >= SHARED_GAP_NANOS;
     }
 
     void onPackets(long sentPackets, long resentPackets, long nowNanos) {
