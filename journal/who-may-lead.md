@@ -69,7 +69,8 @@ and that and its far zone are left out above. In a fourth, p99 was 10 s before t
 - **Noise hid a flapping node** until its third pause, in the crowded run. Its figure left its first pause out, while its peers' counted every small gap. Counting the first in that comparison brought the failure above back, in two seeds of about 500. Pauses of 300 ms now count twice on every node instead. Neither change has been timed on real nodes,
   and one of the two seeds still named one node while all were late.
 - **Links that stalled one by one passed for a node's pauses.** On a simulated network where any frame may be 1.5 s late, a node with few links had two stalls on most of them by chance, and gave its leases away.
-  A gap now counts against a node only if half of its other links had it at the same time.
+  A gap now counts against a node only if half of its other links had it at the same time. On the same network one link stalled for 3.2 s, and that cost one of its ends all leases.
+  A link is dialled anew after 2 s, so one more delay was enough. It now counts as broken after 4 s, in place of 3.
 - **Overload passed for distance.** In the fourth run, heartbeats queued for 40 ms on one node after another, and each was let off early because the next seemed far. That symptom now serves its whole probation,
   and a peer that is out for it does not count as better off. One node of an overloaded three can still be called far, and that has not been run again.
 - **Probations piled up.** A lossy link also pauses, so a later flapping link counted as a relapse, and a healed node waited over a minute. A symptom that is found while the node is out already no longer counts.

@@ -15,8 +15,11 @@ import java.util.TreeSet;
  * pile all leases on the few nodes that are left. A silent peer that nobody else reaches is down, and does not count.
  */
 final class BrokenLinks {
-    /** A node that wakes or dies does so for one peer before the next. */
-    private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+    /**
+     * A node that wakes or dies does so for one peer before the next. And a silent link is dialled anew, a second into this
+     * time, which takes another second if a packet is lost.
+     */
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final Map<Integer, Long> brokenSinceNanos = new TreeMap<>();
     private boolean isolated;
