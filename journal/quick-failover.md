@@ -76,7 +76,7 @@ Three stories of whole promises now hold an upgrade back.
 
 No test shows a wrong answer without the timeline's wait. That would take a change of voters within the second.
 
-SEEDS
+These seeds all passed: 800 of `failover`, 3,000 of `raft`, and 30 to 150 each of `addresses`, `pauses`, `outage`, `time`, `repair`, `rights` and `upgrade`. They ran before nodes asked each other about a silence.
 
 ## After the revocation
 
@@ -97,7 +97,16 @@ Slowest read, put and transfer in the simulator, in ms: 75 to 110, 80 to 120 and
 
 ## On real nodes
 
-REAL
+`bench/bad-node`: three nodes in zones 1.5 ms apart, 700 ranges, and the ledger's mix beside continuous backup and fulls. Each cell is the slowest read and write of one fault, in ms.
+
+| Run | Killed | Metadata leader killed | Frozen | Cut off |
+|---|--:|--:|--:|--:|
+| 0.7.1, in an earlier study | 1,892; 2,490 | 1,466; 2,040 | 1,384; 1,622 | |
+| Three cores a node, 15,000 a second, before the clients' changes | 651; 762 | 979; 2,294 | 692; 758 | 3,080; 6,193 |
+| The same at 10,000 a second, with all changes | 1,057; 3,703 | 725; 1,130 | 1,155; 2,392 | 700; 786 |
+
+Both runs are spoiled. Other programs ran on one node's cores, so that it gave its leases away with no fault, and the host withheld up to a fifth of the time. Thousands of requests failed in such periods.
+Only the first kill and the first freeze met three sound nodes. **So no target is shown to be met on real nodes, and the kill's are missed.**
 
 **A killed process closes its sockets late.** Linux first unmaps its memory. A JVM with a touched heap of 1 GiB took 110 to 200 ms on a busy virtual machine, and one of 256 MiB 60 to 70.
 So a node with a large heap is found by its silence, as a frozen one is. A helper process that shares the address space would let the sockets close first, as QEMU's asynchronous teardown does. That needs native code, and was not tried.
