@@ -56,8 +56,11 @@ final class LeaderSearch {
 
     /** Wakes the operation once the range's leader is known, or the range has a newer route. */
     static void join(Dispatcher dispatcher, CachedRange range, Operation<?> operation) {
-        if (operation.isInFlight() && range.leader != RangeDescriptor.NO_NODE && !operation.isInFlightTo(range.leader)) {
-            // The directory, or another request's answer, has named a successor. A check on that one would wait for a turn.
+        if (operation.isInFlight()
+                && range.leader != RangeDescriptor.NO_NODE
+                && !operation.isInFlightTo(range.leader)) {
+            // The directory, or another request's answer, has named a successor. A check on that one would wait for a
+            // turn.
             operation.wake();
             return;
         }

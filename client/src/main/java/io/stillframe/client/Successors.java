@@ -124,7 +124,9 @@ final class Successors {
             CachedRange range = ranges.get(i);
             // A range without a leader may have been heard of amid the election, in the winner's term.
             long leastTerm = range.leader == former ? range.term + 1 : Math.max(range.term, 1);
-            if (range.lastKnownLeader() == former && leaders.get(i) != former && reply.terms().get(i) >= leastTerm) {
+            if (range.lastKnownLeader() == former
+                    && leaders.get(i) != former
+                    && reply.terms().get(i) >= leastTerm) {
                 range.leader = leaders.get(i);
                 due.add(former);
                 if (range.search != null) {

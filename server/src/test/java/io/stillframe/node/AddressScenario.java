@@ -6,9 +6,12 @@ import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Request;
+import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.Ranges;
 import io.stillframe.sim.Partitions;
+import io.stillframe.sim.Revocations;
 import io.stillframe.sim.SimDisk;
 import io.stillframe.sim.SimMachine;
 import io.stillframe.sim.Simulator;
@@ -18,9 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.stillframe.sim.Revocations;
-import io.stillframe.protocol.Request;
-import io.stillframe.protocol.Response;
 import java.util.stream.IntStream;
 
 /**
@@ -316,7 +316,10 @@ public final class AddressScenario {
             if (read != null && revocations.mayMislead(node.id())) {
                 ranges.serve(new Request.Get(List.of(key), Request.LATEST), response -> {
                     if (response instanceof Response.Values values) {
-                        requireAtLeast(least, node.machine.name(), countIn(values.versions().getFirst()));
+                        requireAtLeast(
+                                least,
+                                node.machine.name(),
+                                countIn(values.versions().getFirst()));
                     }
                 });
             } else if (read != null) {

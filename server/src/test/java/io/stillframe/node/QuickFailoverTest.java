@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.environment.Release;
-import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
 import io.stillframe.range.host.RangeHost;
@@ -13,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,7 +89,8 @@ class QuickFailoverTest {
             node.freeze(Duration.ofMillis(600));
             cluster.runFor(Duration.ofSeconds(1));
         }
-        assertThat(cluster.nodes.stream().filter(node -> revocationsOf(node) == 2)).containsExactly(cluster.nodes.getFirst());
+        assertThat(cluster.nodes.stream().filter(node -> revocationsOf(node) == 2))
+                .containsExactly(cluster.nodes.getFirst());
     }
 
     @Test
@@ -144,9 +143,8 @@ class QuickFailoverTest {
     private void request(int number) {
         Key key = cluster.simulator.pick(keys);
         long startNanos = cluster.simulator.nowNanos();
-        CompletableFuture<?> answer = number % 2 == 0
-                ? cluster.client().get(key)
-                : cluster.client().put(key, "v".getBytes(UTF_8));
+        CompletableFuture<?> answer =
+                number % 2 == 0 ? cluster.client().get(key) : cluster.client().put(key, "v".getBytes(UTF_8));
         answer.whenComplete((_, failure) -> slowestNanos =
                 failure == null ? Math.max(slowestNanos, cluster.simulator.nowNanos() - startNanos) : Long.MAX_VALUE);
         cluster.simulator.after(Duration.ofMillis(4).toNanos(), () -> request(number + 1));

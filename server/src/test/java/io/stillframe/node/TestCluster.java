@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
+import io.stillframe.environment.Release;
 import io.stillframe.gateway.SimGateway;
 import io.stillframe.meta.Admin;
 import io.stillframe.net.Connection;
@@ -32,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import io.stillframe.environment.Release;
 import java.util.stream.Stream;
 
 /** Whole nodes in the simulator, driven as an operator and a client would. Time is virtual. */

@@ -4,22 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.TryId;
+import io.stillframe.range.peer.PeerCodec;
+import io.stillframe.range.peer.PeerFrame;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.sim.SimFolder;
 import io.stillframe.storage.MemoryDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.ArrayList;
-import io.stillframe.protocol.ByteWriter;
-import io.stillframe.range.peer.PeerCodec;
-import io.stillframe.range.peer.PeerFrame;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -44,8 +44,7 @@ class LeaseTest {
         TestNode former = replaceByRevoking();
         cluster.lose((to, message) -> to == 1 && message instanceof PeerMessage.ForRange);
 
-        assertThat(cluster.await(cluster.send(former, TestCluster.latest("k"))))
-                .isInstanceOf(Response.Redirect.class);
+        assertThat(cluster.await(cluster.send(former, TestCluster.latest("k")))).isInstanceOf(Response.Redirect.class);
     }
 
     @Test

@@ -11,7 +11,7 @@ import java.util.Map;
 /** Knows which nodes may count on a promise that has been revoked. Only such a node may hold a lease beside its successor. */
 public final class Revocations {
     private final Simulator simulator;
-    private final Map<Ranges, Map<Integer, Long>> countsByGiver = new IdentityHashMap<>();
+    private final IdentityHashMap<Ranges, Map<Integer, Long>> countsByGiver = new IdentityHashMap<>();
     private final Map<Integer, Long> misledUntilNanos = new HashMap<>();
 
     public Revocations(Simulator simulator) {

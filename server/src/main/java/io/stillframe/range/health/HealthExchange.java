@@ -52,7 +52,11 @@ public final class HealthExchange {
                 .filter(other -> other != link && sinceNanos - other.history.answeredNanos() < SILENCE_NANOS)
                 .map(other -> other.history)
                 .toList();
-        return 2 * others.stream().filter(other -> other.hadGapSince(sinceNanos, nowNanos)).count() >= others.size();
+        return 2
+                        * others.stream()
+                                .filter(other -> other.hadGapSince(sinceNanos, nowNanos))
+                                .count()
+                >= others.size();
     }
 
     public synchronized void onPackets(int node, long sent, long resent) {

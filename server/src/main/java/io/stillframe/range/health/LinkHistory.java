@@ -1,8 +1,8 @@
 package io.stillframe.range.health;
 
 import java.time.Duration;
-import java.util.function.LongPredicate;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /** The last twelve seconds of the traffic with one peer, in windows of half a second. The newest comes first. */
 final class LinkHistory {
@@ -19,7 +19,8 @@ final class LinkHistory {
     private static final long LONG_PAUSE_MILLIS_MIN = 300;
 
     /** Gaps on two links that have this much in common are one pause. */
-    private static final long SHARED_GAP_NANOS = Duration.ofMillis(USUAL_GAP_MILLIS + 50).toNanos();
+    private static final long SHARED_GAP_NANOS =
+            Duration.ofMillis(USUAL_GAP_MILLIS + 50).toNanos();
 
     /** One pause, and the backlog after it. */
     private static final int WINDOWS_OF_A_PAUSE = 3;

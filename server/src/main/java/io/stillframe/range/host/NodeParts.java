@@ -58,7 +58,14 @@ final class NodeParts {
         timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());
         ReplicaWalk walk = new ReplicaWalk(loop, environment, replicas);
         NodeHealth health = new NodeHealth(self, walk, config.listener());
-        Liveness liveness = new Liveness(environment, diskCheck, outbox, clock, timeExchange, () -> config.has(Feature.REVOKED_PROMISES), health);
+        Liveness liveness = new Liveness(
+                environment,
+                diskCheck,
+                outbox,
+                clock,
+                timeExchange,
+                () -> config.has(Feature.REVOKED_PROMISES),
+                health);
         Vouching vouching =
                 new Vouching(self, wal, loop, diskCheck, liveness, replicas.replay, config.listener()::onVouchedFor);
         services = new NodeServices(

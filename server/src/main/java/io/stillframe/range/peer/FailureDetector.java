@@ -2,10 +2,10 @@ package io.stillframe.range.peer;
 
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.Tuning;
-import java.time.Duration;
-import java.util.ArrayList;
 import io.stillframe.range.peer.PeerMessage.SilenceAnswer;
 import io.stillframe.range.peer.PeerMessage.SilenceQuery;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -75,7 +75,9 @@ final class FailureDetector {
 
         private void endSilence(long nowNanos) {
             boolean wasHiccup = heardTicks > 0 && nowNanos - heardNanos < Liveness.PROMISE.toNanos();
-            if (heardTicks == 0 || nowNanos - usualSinceNanos > MEMORY_NANOS || (wasHiccup && missedNanos >= usualGapNanos)) {
+            if (heardTicks == 0
+                    || nowNanos - usualSinceNanos > MEMORY_NANOS
+                    || (wasHiccup && missedNanos >= usualGapNanos)) {
                 usualGapNanos = wasHiccup ? missedNanos : 0;
                 usualSinceNanos = nowNanos;
             }

@@ -27,14 +27,14 @@ import io.stillframe.range.peer.PeerMessage.PromiseQuery;
 import io.stillframe.range.peer.PeerMessage.RejoinGrant;
 import io.stillframe.range.peer.PeerMessage.RejoinRequest;
 import io.stillframe.range.peer.PeerMessage.SealRequest;
+import io.stillframe.range.peer.PeerMessage.SilenceAnswer;
+import io.stillframe.range.peer.PeerMessage.SilenceQuery;
 import io.stillframe.range.peer.PeerMessage.Thawed;
 import io.stillframe.range.peer.PeerMessage.TimeAnswer;
 import io.stillframe.range.peer.PeerMessage.TimeQuery;
 import io.stillframe.range.peer.PeerMessage.Verdict;
 import io.stillframe.storage.run.CopiedSlice;
 import java.util.ArrayList;
-import io.stillframe.range.peer.PeerMessage.SilenceAnswer;
-import io.stillframe.range.peer.PeerMessage.SilenceQuery;
 import java.util.List;
 
 /** The binary form of {@link PeerFrame}. */
@@ -139,7 +139,11 @@ public final class PeerCodec {
             case 13 -> new PromiseAnswer(in.readLong(), in.readVarint(), in.readLong(), ClusterClock.UNKNOWN);
             case 14 -> new SilenceQuery(in.readLong(), in.readList(ByteReader::readInt));
             case 15 ->
-                new SilenceAnswer(in.readLong(), in.readLong(), in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
+                new SilenceAnswer(
+                        in.readLong(),
+                        in.readLong(),
+                        in.readList(ByteReader::readInt),
+                        in.readList(ByteReader::readInt));
             default -> throw ByteReader.malformed("unknown node message");
         };
     }

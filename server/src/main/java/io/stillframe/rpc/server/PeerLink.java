@@ -49,7 +49,13 @@ final class PeerLink {
     private long countedResent;
 
     /** {@code onGreeting} hears whether the peer has accepted the link, and {@code onLost} if it ends other than by {@link #close}. */
-    PeerLink(Network network, Loop loop, String address, Hello hello, Consumer<Boolean> onGreeting, Consumer<PeerLink> onLost) {
+    PeerLink(
+            Network network,
+            Loop loop,
+            String address,
+            Hello hello,
+            Consumer<Boolean> onGreeting,
+            Consumer<PeerLink> onLost) {
         this.onLost = onLost;
         this.address = address;
         this.onGreeting = onGreeting;

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +118,13 @@ public final class PeerLinks implements AutoCloseable {
         }
         Hello hello = Hello.of(self, target.node);
         return new Dialled(
-                address, new PeerLink(network, loop, address, hello, answer -> accepted.put(target.node, answer), link -> onLost(target, link, isRedial)));
+                address,
+                new PeerLink(
+                        network,
+                        loop,
+                        address,
+                        hello,
+                        answer -> accepted.put(target.node, answer),
+                        link -> onLost(target, link, isRedial)));
     }
 }

@@ -5,11 +5,9 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
-import io.stillframe.protocol.Span;
 import io.stillframe.range.Ranges;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -35,7 +33,8 @@ final class Owners {
     }
 
     void watch() {
-        leases.check(hosts.stream().filter(host -> !lost.contains(host.nodeId())).toList());
+        leases.check(
+                hosts.stream().filter(host -> !lost.contains(host.nodeId())).toList());
         for (Host host : hosts) {
             Ranges ranges = host.ranges();
             if (ranges != null && lost.contains(host.nodeId())) {

@@ -4,7 +4,6 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.clock.ClusterClock;

@@ -29,7 +29,8 @@ final class SoleLeases {
         List<Lease> leases = new ArrayList<>();
         for (Host host : holders) {
             Ranges ranges = host.ranges();
-            for (Span span : ranges == null ? List.<Span>of() : ranges.leaseTime().spans()) {
+            for (Span span :
+                    ranges == null ? List.<Span>of() : ranges.leaseTime().spans()) {
                 leases.stream().filter(other -> other.span().overlaps(span)).forEach(other -> excuse(host, other));
                 leases.add(new Lease(host.nodeId(), span));
             }

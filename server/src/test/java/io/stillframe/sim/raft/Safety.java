@@ -6,11 +6,11 @@ import io.stillframe.raft.RaftMessage;
 import io.stillframe.sim.Simulator;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 
 /** What must hold at every moment, checked with knowledge of all members at once. */
@@ -23,7 +23,7 @@ final class Safety {
     private final Map<Integer, Long> revokedNanos = new HashMap<>();
 
     /** For each leader that has been replaced, the time on its own clock at which that was first seen. */
-    private final Map<Leadership, Long> replacedNanos = new IdentityHashMap<>();
+    private final IdentityHashMap<Leadership, Long> replacedNanos = new IdentityHashMap<>();
 
     private long newestCommittingTerm;
 
