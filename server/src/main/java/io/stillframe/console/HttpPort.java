@@ -1,5 +1,6 @@
 package io.stillframe.console;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -31,8 +32,10 @@ final class HttpPort extends ChannelInitializer<Channel> {
     }
 
     static Channel open(NettyEnvironment environment, String address, Site site) {
-        return Ports.listen(
-                environment.serverBootstrap().childHandler(new HttpPort(environment.tls(), site)), address, "HTTP");
+        // On a loop that serves requests, each scrape's handshake would hold them up, and the first one's loading of
+        // classes for long.
+        ServerBootstrap bootstrap = environment.newServerLoops("http", 1).bootstrap();
+        return Ports.listen(bootstrap.childHandler(new HttpPort(environment.tls(), site)), address, "HTTP");
     }
 
     @Override

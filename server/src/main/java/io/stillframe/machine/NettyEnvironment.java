@@ -1,7 +1,6 @@
 package io.stillframe.machine;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.NodeMemory;
@@ -166,11 +165,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
 
     public @Nullable Tls tls() {
         return tls;
-    }
-
-    /** A bootstrap for serving another protocol on the network's loops. The caller adds a child handler and binds. */
-    public ServerBootstrap serverBootstrap() {
-        return network.serverBootstrap();
     }
 
     /** A bootstrap for speaking another protocol on one of this environment's loops. */

@@ -78,7 +78,7 @@ final class NettyNetwork implements ServerNetwork {
     public AutoCloseable listen(String address, Function<Connection, Receiver> acceptor) {
         ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
         Lobby lobby = new Lobby(clientsMax);
-        ServerBootstrap bootstrap = serverBootstrap().childHandler(initializer(channel -> {
+        ServerBootstrap bootstrap = serverBootstrap(serverLoops).childHandler(initializer(channel -> {
             channels.add(channel);
             lobby.enter(channel);
             if (tls != null) {
@@ -115,10 +115,6 @@ final class NettyNetwork implements ServerNetwork {
                 counter.run();
             }
         };
-    }
-
-    ServerBootstrap serverBootstrap() {
-        return serverBootstrap(serverLoops);
     }
 
     static ServerBootstrap serverBootstrap(EventLoopGroup loops) {
