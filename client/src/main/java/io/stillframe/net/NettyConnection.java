@@ -31,6 +31,11 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
     /** A queue may fill half of its budget, and this is room for two of the largest frames. */
     private static final long DIALLED_BUDGET_BYTES = 4L * Limits.FRAME_BYTES_MAX;
 
+    /** A frame from a peer leads to Raft's next one in this many further passes through the loop's tasks. */
+    private static final int LINGER_PASSES = 2;
+
+    private static final long LINGER_NANOS_MAX = 250_000;
+
     private final SendQueue queue;
     private final @Nullable Function<Connection, Network.Receiver> acceptor;
     private final AtomicBoolean flushPending = new AtomicBoolean();
@@ -245,9 +250,25 @@ public final class NettyConnection extends ChannelInboundHandlerAdapter implemen
 
     /** Even on the loop the flush is a separate task, so that everything sent meanwhile shares one system call. */
     private void requestFlush() {
-        if (!flushPending.get() && flushPending.compareAndSet(false, true)) {
+        if (flushPending.get() || !flushPending.compareAndSet(false, true)) {
+            return;
+        }
+        if (acceptor == null && loop.inLoop()) {
+            flushAfter(LINGER_PASSES, loop.nanoTime());
+        } else {
             onLoop(flush);
         }
+    }
+
+    /** Lets the tasks that the queued ones give rise to add their frames too, unless those take long. It never idles. */
+    private void flushAfter(int passes, long sinceNanos) {
+        onLoop(() -> {
+            if (passes > 0 && loop.nanoTime() - sinceNanos < LINGER_NANOS_MAX) {
+                flushAfter(passes - 1, sinceNanos);
+            } else {
+                flush();
+            }
+        });
     }
 
     /** A task that was queued before a move follows the connection to its new loop. */

@@ -1,5 +1,6 @@
 package io.stillframe.machine;
 
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,6 +89,31 @@ class NettyEnvironmentTest {
             assertThat(frame.getInt()).isEqualTo(number);
             assertThat(frame.capacity()).isEqualTo(8 + number % 500);
         }
+    }
+
+    @Test
+    void aFrameFromItsOwnLoopWaitsForNoWorkThatALongTaskQueues() throws Exception {
+        environment.network().listen(address, _ -> server);
+        Connection connection = environment.network().connect(address, loop, client);
+        connection.send(new byte[] {1});
+        server.frames.take();
+        CompletableFuture<Boolean> hadArrived = new CompletableFuture<>();
+
+        loop.execute(() -> {
+            connection.send(new byte[] {2});
+            spinUntil(() -> false, Duration.ofMillis(2));
+            loop.execute(() -> hadArrived.complete(spinUntil(() -> !server.frames.isEmpty(), Duration.ofSeconds(20))));
+        });
+
+        assertThat(hadArrived.get()).isTrue();
+    }
+
+    private static boolean spinUntil(BooleanSupplier condition, Duration limit) {
+        long start = System.nanoTime();
+        while (!condition.getAsBoolean() && System.nanoTime() - start < limit.toNanos()) {
+            Thread.onSpinWait();
+        }
+        return condition.getAsBoolean();
     }
 
     @Test

@@ -1,7 +1,7 @@
 package io.stillframe.range.peer;
 
 import io.stillframe.environment.Knob;
-import io.stillframe.environment.Tuning;
+import io.stillframe.environment.Environment;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftMessage;
@@ -25,7 +25,7 @@ public final class Outbox {
     public final long incarnation;
 
     private final int self;
-    private final Tuning tuning;
+    private final Environment environment;
     private final Peers network;
     private final DiskCheck diskCheck;
     private final ClusterClock clock;
@@ -35,14 +35,14 @@ public final class Outbox {
 
     public Outbox(
             int self,
-            Tuning tuning,
+            Environment environment,
             long incarnation,
             Peers network,
             DiskCheck diskCheck,
             ClusterClock clock,
             Timelines timelines) {
         this.self = self;
-        this.tuning = tuning;
+        this.environment = environment;
         this.incarnation = incarnation;
         this.network = network;
         this.diskCheck = diskCheck;
@@ -58,7 +58,7 @@ public final class Outbox {
         }
         peer.unsent.add(message);
         peer.unsentBytes += weigh(message);
-        if (peer.unsentBytes >= tuning.valueOf(FRAME_BYTES)) {
+        if (peer.unsentBytes >= environment.valueOf(FRAME_BYTES)) {
             flush(peer);
         }
     }
@@ -74,9 +74,12 @@ public final class Outbox {
         return !waiting.isEmpty();
     }
 
-    /** Sends a message at once, apart from the batches. */
-    public void sendNow(int node, Lane lane, PeerMessage message) {
-        sendNow(node, lane, List.of(message));
+    /** Sends a message at once, apart from the batches. One of a confirmation may take their lane. */
+    public synchronized void sendNow(int node, Lane lane, PeerMessage message) {
+        Peer peer = peers.get(node);
+        boolean rides = message instanceof PeerMessage.OfConfirmation
+                && peer.pace.takesRider(environment.steadyNanos(), peer.sentBytes - peer.confirmedBytes);
+        send(peer, rides ? Lane.RAFT : lane, 0, List.of(message));
     }
 
     synchronized void sendNow(int node, Lane lane, List<PeerMessage> messages) {
@@ -86,11 +89,12 @@ public final class Outbox {
     /** False while the peer is far behind in reading, as when thousands of ranges catch up at once. */
     public boolean hasRoomFor(int node) {
         Peer peer = peers.get(node);
-        return peer.sentBytes - peer.confirmedBytes < tuning.valueOf(UNCONFIRMED_BYTES_MAX);
+        return peer.sentBytes - peer.confirmedBytes < environment.valueOf(UNCONFIRMED_BYTES_MAX);
     }
 
     private synchronized void flush(Peer peer) {
         peer.sentBytes += peer.unsentBytes;
+        peer.pace.onSent(environment.steadyNanos());
         send(peer, Lane.RAFT, peer.sentBytes, peer.unsent);
         peer.unsent.clear();
         peer.unsentBytes = 0;

@@ -25,6 +25,18 @@ class FramePaceTest {
     }
 
     @Test
+    void aQuestionRidesOnlyOnAConnectionThatIsBusyAndKeepsUp() {
+        FramePace pace = new FramePace();
+        assertThat(pace.takesRider(-MILLI_NANOS, 0)).as("before any frame").isFalse();
+
+        pace.onSent(0);
+
+        assertThat(pace.takesRider(MILLI_NANOS, 4 << 10)).isTrue();
+        assertThat(pace.takesRider(MILLI_NANOS, 1 << 20)).as("behind large entries").isFalse();
+        assertThat(pace.takesRider(10 * MILLI_NANOS, 0)).as("once it is idle").isFalse();
+    }
+
+    @Test
     void oneQuickAnswerEndsThePacing() {
         assertThat(framesOf120After(30, 30, 30, 1)).isEqualTo(120);
     }
