@@ -30,5 +30,5 @@ asked afterwards, though a get may [read ahead](cost-of-a-get.md).
 
 - A get waits for one round trip to the quicker follower, or up to two if a question left under 250 µs ago. With replicas in three zones, that crosses a zone.
 - A gateway no longer answers from its own node's cache at once, unless the range has one voter.
-- Under load each pair of nodes that share a range exchange two small frames in each direction for every round trip. The first range loop handles them.
+- Under load each pair of nodes that share a range exchange two small frames in each direction for every round trip. The first range loop handles them. Under load they [share a packet](serving-path.md) with Raft's.
 - A get waits while that loop stalls, on the leader or on both followers.

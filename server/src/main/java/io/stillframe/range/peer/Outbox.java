@@ -1,7 +1,7 @@
 package io.stillframe.range.peer;
 
-import io.stillframe.environment.Knob;
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Knob;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.raft.Entry;
 import io.stillframe.raft.RaftMessage;

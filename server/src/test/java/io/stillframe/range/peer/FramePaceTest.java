@@ -32,7 +32,9 @@ class FramePaceTest {
         pace.onSent(0);
 
         assertThat(pace.takesRider(MILLI_NANOS, 4 << 10)).isTrue();
-        assertThat(pace.takesRider(MILLI_NANOS, 1 << 20)).as("behind large entries").isFalse();
+        assertThat(pace.takesRider(MILLI_NANOS, 1 << 20))
+                .as("behind large entries")
+                .isFalse();
         assertThat(pace.takesRider(10 * MILLI_NANOS, 0)).as("once it is idle").isFalse();
     }
 
