@@ -38,3 +38,12 @@ The warm-up's threads are nice, but its compiler threads are not. With both clus
 The compiler still works after the opening, at about half the rate, since real traffic takes branches that the warm-up did not.
 
 **Not warmed:** the Redis gateway, the paths between several range loops, and the store's caches. The relayed keys are in memtables, but a key that is only read comes from the disk once.
+
+### Ten switches
+
+`bench/drill switchover --cores 0-4/0-4/0-4/5-9/5-9/5-9 --client-cores 10-11 --keys 300000 --rate 3000 --between 4`: 700 ranges and 9,000 operations a second, on a machine with a load of 120. Other programs took up to half of the first site's cores.
+Before any switch, that site could not keep up with the hot accounts at 18,000, and nine cores of an earlier run served about 40,000 of 57,600. So the target's rate was out of reach.
+
+The warm-up took 52 s. The pauses were 1.56, 2.34, 0.63, 0.62, 0.61, 0.39, 0.52, 0.43, 0.65 and 1.39 s. Opening took 0.17 s the first time, and no request failed from the first pause until the tenth.
+The first two pauses spent 1.3 and 2.1 s on pausing and the last pass, where later ones took 0.3 to 0.6. That code is cold too, once in each role, and the warm-up does not run it.
+There were 5,239 refusals: while the cold source started, and after the tenth switch. There the first site's nodes got 2.4 of their five cores, none of which was idle.

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
@@ -75,6 +76,19 @@ class SwitchoverTest extends ClusterFixture {
                 .isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
         assertThat(cluster.status().warnings()).isEmpty();
         assertThat(standby.status().warnings()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFullThatEndsAfterTheLastWriteDoesNotPassForItsBackup(int secondsLater) {
+        follow(true);
+        cluster.call(new ScheduleCalls.AlterSchedule(
+                schedule(cluster).schedule(), Json.MAPPER.createObjectNode().put("full", "* * * * * *")));
+        pass(3 + secondsLater);
+        cluster.write(List.of(key(1)), 30);
+
+        switchOver(cluster, standby);
+        assertThat(archive.list()).anyMatch(BackupSummary::borrows);
     }
 
     @Test

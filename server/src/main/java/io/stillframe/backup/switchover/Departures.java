@@ -206,7 +206,11 @@ final class Departures {
     }
 
     private CompletableFuture<Saving> saveBy(ScheduleInfo schedule, Departure row) {
-        boolean done = schedule.lastSuccess() >= row.lastWrite() || schedule.lastSuccess() == 0;
+        // A full has only its own moment. The round after it has the last write's.
+        boolean awaitsRound = schedule.continuous()
+                && coordinator.all().stream()
+                        .anyMatch(job -> job.kind() == JobKind.FULL && job.asOf() == schedule.lastSuccess());
+        boolean done = (schedule.lastSuccess() >= row.lastWrite() && !awaitsRound) || schedule.lastSuccess() == 0;
         return done || schedule.continuous()
                 ? completedFuture(new Saving(done, schedule.lastSuccess()))
                 : saveTo(schedule.uri(), requireNonNull(schedule.options()).keyFile(), row);
