@@ -89,6 +89,9 @@ A trace of the requests, in the simulator, corrected that. A round is 28 request
 A standby has looked each second, and a restore chose its backup before it loaded. If that backup is still the newest, the owner has listed nothing since, by this cluster's clock alone. A staging copy of a live owner finds a newer one, and watches as before.
 An export that began after the last round gets the whole watch, since rounds wait for an incremental that mends a gap.
 
+On real processes, with one node on each side, SeaweedFS behind a proxy that made each request take 45 ms, and a load of 85, the take-over began 2.5 to 3 s after the source's death. Before, the command took 7.6 s and a write
+after it was saved at 12.4 s. Now that is 3.8 and 8.7 s, and in a second run 3.7 and 8.5 s. Each includes starting the commands. Most of the rest is the two rounds.
+
 ## Planted errors
 
 `BorrowedFullTest` caught ten of eleven. It missed a reader that ignores a rollback which was running in the lender at the fork. `BorrowedChainTest` catches that, and a repair that leaves out the borrowed rows.
