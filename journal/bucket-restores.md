@@ -1,4 +1,4 @@
-# A chain from a bucket, as fast as a full from a folder
+# Restoring a chain from a bucket: faster lanes, and a miss
 
 ## The problem
 
@@ -46,6 +46,17 @@ Three nodes with 4 GiB heaps restored the 2 GB on twelve cores of their own, whi
 The fetching threads fell from 7.1 to 5.3 and from 5.2 to 3.4, but no time was gained. The bucket's own record showed why: **it took 110 to 200 ms for a request, and not 30.** It was one Python process, and answered about 250 requests a second.
 Earlier figures "from a bucket" probably measured that too. It now has eight processes, which took 2,000 small requests a second where one took 600, and the benchmark prints its mean delay.
 
+The same again, with a mean delay of 31 to 32 ms, and about 1% stolen by the host:
+
+| Seconds | Before | After | CPU-seconds a GB, before | After |
+|---|---|---|---|---|
+| The chain from the bucket, new nodes | 8.9, 8.4 | 9.0, 8.0 | 30.7, 30.4 | 28.6, 27.0 |
+| Their second | 9.4 | 9.4 | 19.8 | 18.0 |
+| A full from a folder, new nodes | | 5.1, 5.1 | | 18.3, 18.5 |
+
+**At 2 GB the chain still takes two thirds longer than the folder's full, and the faster lanes gained no time.** In the earlier timelines, 4 s passed before the first row was fetched. An extent was only 55 MB, so opening
+it outweighed reading it, and the nodes were still compiling. Deeper fetching should count once extents have their real size of 256 MB, as they did in the single lane above. No cluster has been run at that size.
+
 ## New nodes
 
 A new node's extra CPU is a fixed cost: here about 22 CPU-seconds for three, which would be 1.1 a GB at 20 GB. In CPU-seconds a GB of the runs above, from the folder:
@@ -66,5 +77,5 @@ known to outgrow the page cache, would save the second row, once. It was not bui
 |---|---|
 | Keep a chain open from one extent to the next | A node's extents are seldom neighbours, and catalogs and indexes are shared already |
 | An HTTP client and a signer of our own | About 1.5 ms a request more, but proxies, certificates and credentials would be set up twice |
-| Fewer readings of the collection's log before the first row. One timeline had about 50 round trips in a row, 33 of them for the log | It is 1.5 s at any size. Each reading guards against another collection at the same place, so it cannot simply be cached |
+| Fewer readings of the collection's log before the first row. One timeline had about 50 round trips in a row, 33 of them for the log | It is 1.5 to 2 s at any size. Each reading guards against another collection at the same place, so it cannot simply be cached |
 | Keeping C2 away from the SDK and Jackson | They were 13% of its time. The rest was spread over the whole node |
