@@ -232,6 +232,31 @@ class OnlineRestoreTest extends ClusterFixture {
     }
 
     @Test
+    void andRoundADamagedCatalogFromWhichItWouldPlanItsRanges() {
+        JobInfo second = cluster.completed(cluster.call(new JobCalls.CreateBackup(
+                cluster.newRequestId(), URI, null, false, archive.chain(null).asOf(), false)));
+        String catalog = archive.manifest(second.id()).catalog().file();
+        destination.beforeEachCall((_, name) -> {
+            if (name.equals(catalog)) {
+                throw MemoryDestination.outage();
+            }
+        });
+        JobInfo job = serve();
+        Arrays.fill(destination.files().get(catalog), (byte) 0);
+        endOutage();
+
+        assertThat(restored.completed(job).versions()).isEqualTo(saved.size());
+        assertThat(restored.contents()).isEqualTo(saved);
+    }
+
+    @Test
+    void statusSaysThatTheNewWritesHaveNoBackupWhileTheLoadRuns() {
+        servePaused();
+
+        assertThat(restored.status().warnings()).anyMatch(warning -> warning.contains("is not being backed up"));
+    }
+
+    @Test
     void aLateCallOfARestoreThatWasGivenUpBringsNoKeysOfItsTime() {
         servePaused();
         Work.Load earlier =

@@ -120,7 +120,7 @@ public record Job(
     }
 
     /** Whether it has also opened every range. */
-    boolean isServing() {
+    public boolean isServing() {
         return isIrrevocable() && phase != Phase.FENCING;
     }
 

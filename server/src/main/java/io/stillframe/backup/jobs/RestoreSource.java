@@ -4,7 +4,9 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.Chain;
 import io.stillframe.archive.RestoreSlice;
 import io.stillframe.archive.States;
+import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.RestoreMode;
@@ -15,6 +17,8 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The backups that a restore is to read. Everything here waits for the collection, so it runs on a worker. */
@@ -70,10 +74,33 @@ record RestoreSource(Chain chain, @Nullable Configuration configuration, boolean
         long spanBytes = span.equals(Span.ALL)
                 ? chain.logicalBytes()
                 : RestoreSlice.bytesOf(archive.slices(chain, span, bytesMax));
-        return new RestoreRanges.Division(
-                        archive.slices(chain, span, sliceBytes(spanBytes, nodes, bytesMax)),
-                        archive.rangesOf(chain).within(span))
+        long sliceBytes = sliceBytes(spanBytes, nodes, bytesMax);
+        RangeStarts ofSource = archive.rangesOf(chain).within(span);
+        List<RestoreSlice> slices;
+        try {
+            slices = archive.slices(chain, span, sliceBytes);
+        } catch (ArchiveException damage) {
+            if (damage.mayPass() || !job.isIrrevocable()) {
+                throw damage;
+            }
+            // The job cannot fail, and one damaged file must not keep all others from being loaded.
+            slices = guessSlices(span, spanBytes, ofSource.atMost(Math.toIntExact(spanBytes / sliceBytes)));
+        }
+        return new RestoreRanges.Division(slices, ofSource)
                 .renamed(renaming, job.order().span());
+    }
+
+    /** Takes the source's ranges to be of one size. */
+    private static List<RestoreSlice> guessSlices(Span span, long spanBytes, RangeStarts cuts) {
+        long bytesEach = spanBytes / (cuts.starts().size() + 1);
+        List<RestoreSlice> slices = new ArrayList<>();
+        Span rest = span;
+        for (RangeStarts.Start cut : cuts.starts()) {
+            slices.add(new RestoreSlice(rest.withEnd(cut.key()), bytesEach));
+            rest = rest.withStart(cut.key());
+        }
+        slices.add(new RestoreSlice(rest, bytesEach));
+        return slices;
     }
 
     static long sliceBytes(long spanBytes, int nodes, long bytesMax) {

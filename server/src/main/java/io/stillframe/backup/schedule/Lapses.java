@@ -79,6 +79,7 @@ final class Lapses {
             return "its last schedule was dropped. Run `schedule create`";
         }
         return complete.stream().anyMatch(job -> job.order().restoresAllKeys())
+                        || coordinator.unfinished().stream().anyMatch(Job::isServing)
                 ? "it was restored, and has no schedule. Run `schedule create`"
                 : null;
     }
