@@ -1,5 +1,6 @@
 package io.stillframe.machine;
 
+import io.stillframe.environment.SignalledLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.stillframe.environment.Environment;
@@ -81,6 +82,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
                 threads.newLoops(name, 1, () -> spareCores.areScarce() ? pollGapNanos() : 0)
                         .next(),
                 onFailure);
+    }
+
+    @Override
+    public List<SignalledLoop> networkLoops() {
+        return EpollSignals.of(networkLoops);
     }
 
     @Override
