@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  * C library has no functions for these calls. One thread at a time uses it.
  */
 final class Aio implements AutoCloseable {
-    static final int NO_SIGNAL = -1;
-
     private static final int EINTR = 4;
-    private static final int IOCB_FLAG_RESFD = 1;
 
     /** The kernel refuses a read that would make the submitting thread wait. */
     private static final int RWF_NOWAIT = 8;
@@ -35,8 +32,6 @@ final class Aio implements AutoCloseable {
     private static final long REQUEST_BUFFER = 24;
     private static final long REQUEST_LENGTH = 32;
     private static final long REQUEST_OFFSET = 40;
-    private static final long REQUEST_OPTIONS = 56;
-    private static final long REQUEST_SIGNAL = 60;
 
     // A struct io_event. Both start with a number of the caller's, which is the slot.
     private static final long EVENT_BYTES = 32;
@@ -58,7 +53,6 @@ final class Aio implements AutoCloseable {
     private final long context;
     private int preparedCount;
     private int inFlight;
-    private int signal = NO_SIGNAL;
 
     /** The numbers of the system calls. */
     private record Calls(int setup, int destroy, int submit, int getEvents) {
@@ -105,11 +99,6 @@ final class Aio implements AutoCloseable {
         prepare(slot, WRITE, 0, descriptor, offset, bufferAddress, length);
     }
 
-    /** What is prepared from now on signals this eventfd as it ends. */
-    void signal(int descriptor) {
-        signal = descriptor;
-    }
-
     boolean isBusy() {
         return inFlight > 0;
     }
@@ -123,8 +112,6 @@ final class Aio implements AutoCloseable {
         requests.set(JAVA_LONG, at + REQUEST_BUFFER, bufferAddress);
         requests.set(JAVA_LONG, at + REQUEST_LENGTH, length);
         requests.set(JAVA_LONG, at + REQUEST_OFFSET, offset);
-        requests.set(JAVA_INT, at + REQUEST_OPTIONS, signal == NO_SIGNAL ? 0 : IOCB_FLAG_RESFD);
-        requests.set(JAVA_INT, at + REQUEST_SIGNAL, signal == NO_SIGNAL ? 0 : signal);
         prepareAgain(slot);
     }
 
@@ -154,7 +141,7 @@ final class Aio implements AutoCloseable {
             return;
         }
         timeout.setAtIndex(JAVA_LONG, 1, nanos);
-        long count = call(calls.getEvents(), context, nanos == 0 ? 0 : inFlight, slots, events.address(), timeout.address());
+        long count = call(calls.getEvents(), context, inFlight, slots, events.address(), timeout.address());
         if (count != -EINTR) {
             check("io_getevents", count);
         }

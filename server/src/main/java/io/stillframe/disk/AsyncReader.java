@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * journal/asynchronous-reads.md.
  */
 public final class AsyncReader implements AutoCloseable {
-    public static final int NO_SIGNAL = Aio.NO_SIGNAL;
-
     /** Enough for a block of ordinary rows, with the sectors at its ends. */
     private static final int SLOT_BYTES = 24 << 10;
 
@@ -43,7 +41,6 @@ public final class AsyncReader implements AutoCloseable {
     private final @Nullable Read[] reads;
     private final int[] freeSlots;
     private final int[] tries;
-    private final boolean isSignalled;
     private int freeCount;
     private boolean hasRetries;
     private boolean supported = true;
@@ -60,19 +57,12 @@ public final class AsyncReader implements AutoCloseable {
 
     /** Fails where the system has no asynchronous reads, or refuses them. */
     public AsyncReader(int depth) throws IOException {
-        this(depth, NO_SIGNAL);
-    }
-
-    /** The same, where each read signals an eventfd as it ends. Such a reader never sleeps, and tries no read again. */
-    public AsyncReader(int depth, int signal) throws IOException {
         try {
             aio = new Aio(depth, arena);
         } catch (IOException e) {
             arena.close();
             throw e;
         }
-        aio.signal(signal);
-        isSignalled = signal != NO_SIGNAL;
         buffers = arena.allocate((long) depth * SLOT_BYTES, RandomReader.LARGE_SECTOR_BYTES);
         reads = new Read[depth];
         freeSlots = IntStream.range(0, depth).toArray();
@@ -102,12 +92,6 @@ public final class AsyncReader implements AutoCloseable {
 
     /** Starts the batch, waits until no read is in flight or this part of a second has passed, and tells the receivers. */
     public void exchange(int nanos) throws IOException {
-        if (isSignalled) {
-            // In this order, the reads that the receivers add are under way too, and will signal.
-            aio.reap(0, results);
-            aio.submit(results);
-            return;
-        }
         long start = System.nanoTime();
         hasRetries = false;
         aio.submit(results);
@@ -130,7 +114,7 @@ public final class AsyncReader implements AutoCloseable {
     }
 
     private void onEnded(int slot, long result) {
-        if (result == -EAGAIN && !isSignalled && tries[slot]++ < TRIES_MAX) {
+        if (result == -EAGAIN && tries[slot]++ < TRIES_MAX) {
             hasRetries = true;
             aio.prepareAgain(slot);
             return;

@@ -135,11 +135,6 @@ public final class RandomReader {
         return descriptor;
     }
 
-    /** False if the file system would not open it so. */
-    public boolean isDirect() {
-        return sectorBytes() > 1;
-    }
-
     /** What a read has to be aligned to, as far as is known. */
     int sectorBytes() {
         return sectorBytes;

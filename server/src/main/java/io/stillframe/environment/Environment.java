@@ -1,6 +1,5 @@
 package io.stillframe.environment;
 
-import java.util.List;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.runtime.Loop;
@@ -13,11 +12,6 @@ public interface Environment extends ClientEnvironment, Tuning {
     /** A loop that clients' requests pass through. Under many clients it may gather its tasks for under a millisecond. */
     default Loop newServingLoop(String name) {
         return newLoop(name);
-    }
-
-    /** The loops that serve accepted connections, if they can be signalled. */
-    default List<SignalledLoop> networkLoops() {
-        return List.of();
     }
 
     /** How many range loops, and store writers, the machine's cores are worth. */

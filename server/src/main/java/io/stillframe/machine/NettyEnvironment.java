@@ -1,6 +1,5 @@
 package io.stillframe.machine;
 
-import io.stillframe.environment.SignalledLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.stillframe.environment.Environment;
@@ -82,11 +81,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
                 threads.newLoops(name, 1, () -> spareCores.areScarce() ? pollGapNanos() : 0)
                         .next(),
                 onFailure);
-    }
-
-    @Override
-    public List<SignalledLoop> networkLoops() {
-        return EpollSignals.of(networkLoops);
     }
 
     @Override

@@ -52,8 +52,7 @@ final class Incarnation {
 
     Incarnation(NodeOptions options, Endpoints endpoints, DataDirectory directory, NodeConfig.Listener listener) {
         Tls tls = options.certsDir() == null ? null : Tls.load(options.certsDir(), Role.NODE);
-        // One more than half of the cores, since they read cold keys too. See journal/serving-path.md.
-        int networkThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2 + 1, 1, NETWORK_THREADS_MAX);
+        int networkThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, NETWORK_THREADS_MAX);
         NettyEnvironment environment = new NettyEnvironment(networkThreads, tls, cause -> halt(directory, cause));
         AuditFile audit = new AuditFile(options.auditLog(), options.dir().resolve("audit.pending"));
         Guard guard = new Guard(audit, tls != null);

@@ -1,7 +1,5 @@
 package io.stillframe.storage.compact;
 
-import java.util.List;
-import io.stillframe.environment.SignalledLoop;
 import io.stillframe.environment.Environment;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
@@ -32,10 +30,6 @@ public final class StoreThreads {
     /** Threads for gets. Their tasks are not {@link #guarded}. */
     public Executor newReaders(int count) {
         return environment.newWorkers("read", count);
-    }
-
-    public List<SignalledLoop> networkLoops() {
-        return environment.networkLoops();
     }
 
     public long nanoTime() {

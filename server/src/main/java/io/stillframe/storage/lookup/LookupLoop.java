@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * it in its next turn.
  */
 final class LookupLoop {
+    /** How many gets it has under way at most. Each pins a state of the store, and has a buffer. */
+    static final int DEPTH = 32;
+
     /** So long may a slow read hold up the answers beside it, and the gets that have arrived since. */
     private static final int SLEEP_NANOS_MAX = 400_000;
 
@@ -43,7 +46,8 @@ final class LookupLoop {
     /** Held for a turn, and guards the fields below. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
-    private @Nullable Searches searches;
+    private @Nullable ReadQueue reads;
+    private int underWay;
     private boolean closed;
 
     LookupLoop(
@@ -75,8 +79,8 @@ final class LookupLoop {
         lock.lock();
         try {
             closed = true;
-            if (searches != null) {
-                searches.close();
+            if (reads != null) {
+                reads.close();
             }
         } finally {
             lock.unlock();
@@ -96,17 +100,92 @@ final class LookupLoop {
 
     /** Returns how many gets have left this loop. */
     private int work() {
-        if (searches == null && supported) {
-            ReadQueue queue = folder.newReadQueue(Searches.DEPTH);
-            searches = queue == null ? null : new Searches(versions, queue, declined);
+        if (reads == null && supported) {
+            reads = folder.newReadQueue(DEPTH);
         }
-        if (searches == null) {
-            supported = false;
-            declined.accept(arrived.remove());
-            return 1;
+        ReadQueue queue = reads;
+        int handled = underWay;
+        List<Task> tasks = new ArrayList<>();
+        for (; handled < DEPTH && !arrived.isEmpty(); handled++) {
+            if (queue == null) {
+                declined.accept(arrived.remove());
+            } else {
+                tasks.add(new Task(arrived.remove(), queue));
+            }
         }
-        int left = searches.takeTurn(arrived, SLEEP_NANOS_MAX);
-        supported = searches.isSupported();
-        return left;
+        if (queue != null) {
+            begin(tasks);
+            queue.exchange(SLEEP_NANOS_MAX);
+        }
+        supported = queue != null && queue.isSupported();
+        return handled - underWay;
+    }
+
+    /** They are sifted together, so that their waits for main memory overlap. */
+    private static void begin(List<Task> tasks) {
+        List<Lookup> unsifted = new ArrayList<>(tasks.size());
+        tasks.forEach(task -> task.get.touch());
+        tasks.forEach(task -> task.get.askMemory(unsifted));
+        RunSieve.sift(unsifted);
+        tasks.forEach(task -> task.goOn(null));
+    }
+
+    /** A get that is under way. */
+    private final class Task implements AsyncReader.Receiver {
+        private final Lookups.Request request;
+        private final ReadQueue queue;
+        private final LatestVersions.Get get;
+
+        Task(Lookups.Request request, ReadQueue queue) {
+            this.request = request;
+            this.queue = queue;
+            this.get = versions.begin(request.key());
+            underWay++;
+        }
+
+        @Override
+        public void onRead(byte[] bytes) {
+            goOn(bytes);
+        }
+
+        @Override
+        public void onDeclined() {
+            end();
+            declined.accept(request);
+        }
+
+        void goOn(byte @Nullable [] read) {
+            Version version;
+            try {
+                version = advance(read);
+            } catch (DamagedStoreException damage) {
+                request.onDamage().accept(damage);
+                return;
+            }
+            if (version == null) {
+                get.readThrough(queue, this);
+            } else {
+                end();
+                request.then().accept(version);
+            }
+        }
+
+        /** A get that fails must leave nothing pinned. */
+        private @Nullable Version advance(byte @Nullable [] read) {
+            try {
+                if (read != null) {
+                    get.supply(read);
+                }
+                return get.advance();
+            } catch (RuntimeException e) {
+                end();
+                throw e;
+            }
+        }
+
+        private void end() {
+            get.close();
+            underWay--;
+        }
     }
 }

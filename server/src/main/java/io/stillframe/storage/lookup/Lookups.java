@@ -19,15 +19,12 @@ import org.jspecify.annotations.Nullable;
  * room takes each get. At a usual load that is one thread with large batches. A burst, a slow disk or a thread that has
  * lost its core spills over to the next, so the depth at the device follows the demand.
  *
- * <p>While nearly all reads pass by the page cache, the {@linkplain NetworkLookups network loops} come first, since they are awake anyway.
- *
  * <p>What a loop cannot do without waiting starts afresh on a thread that may wait: a large value, a file that is not
  * open, a buffered read that the page cache lacks, a read that failed. So do all gets where the system has no
  * asynchronous reads. See journal/asynchronous-reads.md.
  */
 public final class Lookups implements AutoCloseable {
     private static final int LOOPS = 8;
-    private static final long SHIFT_NANOS = 2_000_000;
 
     /**
      * With 16, gets queue for seconds once each takes a millisecond. The segments limit how many of them hold a large
@@ -39,8 +36,6 @@ public final class Lookups implements AutoCloseable {
     private final StoreThreads threads;
     private final Executor waitingThreads;
     private final List<LookupLoop> loops;
-    private final SegmentFolder folder;
-    private final List<NetworkLookups> inNetwork;
 
     record Request(
             Key key,
@@ -55,10 +50,6 @@ public final class Lookups implements AutoCloseable {
         this.loops = Stream.generate(() -> new LookupLoop(versions, folder, threads, this::startOnWaitingThread))
                 .limit(LOOPS)
                 .toList();
-        this.folder = folder;
-        this.inNetwork = threads.networkLoops().stream()
-                .map(loop -> new NetworkLookups(versions, folder, threads, loop, this::startOnLookupLoop))
-                .toList();
     }
 
     /** Any thread. Callers bound what they queue. */
@@ -72,22 +63,6 @@ public final class Lookups implements AutoCloseable {
     }
 
     void start(Request request) {
-        if (!(folder.isReadDirectly() && !inNetwork.isEmpty() && nearest().tryAdd(request))) {
-            startOnLookupLoop(request);
-        }
-    }
-
-    /** A network loop keeps its own gets. Other threads' go to each of them in turn, for long enough to keep a batch together. */
-    private NetworkLookups nearest() {
-        for (NetworkLookups own : inNetwork) {
-            if (own.isCurrent()) {
-                return own;
-            }
-        }
-        return inNetwork.get(Math.floorMod(threads.nanoTime() / SHIFT_NANOS, inNetwork.size()));
-    }
-
-    private void startOnLookupLoop(Request request) {
         LookupLoop best = null;
         for (LookupLoop loop : loops) {
             if (!loop.isSupported()) {
@@ -96,7 +71,7 @@ public final class Lookups implements AutoCloseable {
             if (best == null || loop.load() < best.load()) {
                 best = loop;
             }
-            if (best.load() < Searches.DEPTH) {
+            if (best.load() < LookupLoop.DEPTH) {
                 break;
             }
         }
@@ -110,7 +85,6 @@ public final class Lookups implements AutoCloseable {
     /** Drops the gets that have not ended. The store's threads must have been stopped. */
     @Override
     public void close() {
-        inNetwork.forEach(NetworkLookups::close);
         loops.forEach(LookupLoop::close);
     }
 

@@ -1,4 +1,4 @@
-/** Gets of one key's newest version, and the threads and network loops that keep many of them in flight. */
+/** Gets of one key's newest version, and the threads that keep many of them in flight. */
 @NullMarked
 package io.stillframe.storage.lookup;
 

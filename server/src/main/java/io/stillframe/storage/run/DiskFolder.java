@@ -132,25 +132,8 @@ public final class DiskFolder implements SegmentFolder {
 
     @Override
     public @Nullable ReadQueue newReadQueue(int depth) {
-        return newQueue(depth, AsyncReader.NO_SIGNAL, this::readerIfOpen);
-    }
-
-    @Override
-    public boolean isReadDirectly() {
-        return policy.isDwarfed();
-    }
-
-    @Override
-    public @Nullable ReadQueue newDirectQueue(int depth, int signal) {
-        return newQueue(depth, signal, (id, direct) -> {
-            RandomReader file = direct ? readerIfOpen(id, true) : null;
-            return file != null && file.isDirect() ? file : null;
-        });
-    }
-
-    private @Nullable ReadQueue newQueue(int depth, int signal, DiskReadQueue.OpenFiles files) {
         try {
-            return new DiskReadQueue(new AsyncReader(depth, signal), policy, files);
+            return new DiskReadQueue(new AsyncReader(depth), policy, this::readerIfOpen);
         } catch (IOException e) {
             if (!toldOfRefusal.getAndSet(true)) {
                 LOG.info(

@@ -20,9 +20,6 @@ final class PageCachePolicy {
     /** With files of this many times the cache's size, uniform reads gain as much from it as they pay. */
     private static final int BREAK_EVEN_FACTOR = 3;
 
-    /** With this many times, nine in ten uniform reads are direct. */
-    private static final int DWARFING_FACTOR = 16;
-
     private static final int CACHED_BYTES_PER_BLOCK = 8 << 10;
     private static final int REMEMBERED_BLOCKS_MAX = 1 << 22;
     private static final long MIX = 0x9e3779b97f4a7c15L;
@@ -47,10 +44,6 @@ final class PageCachePolicy {
 
     boolean isOutgrown() {
         return fileBytes.get() > cacheBytes;
-    }
-
-    boolean isDwarfed() {
-        return fileBytes.get() / DWARFING_FACTOR > cacheBytes;
     }
 
     /** Decides for a read that is about to be made. */

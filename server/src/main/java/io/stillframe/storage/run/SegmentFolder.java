@@ -24,19 +24,6 @@ public interface SegmentFolder extends AutoCloseable {
     @Nullable
     ReadQueue newReadQueue(int depth);
 
-    /** Whether nearly all of the requests' reads pass by the page cache. */
-    default boolean isReadDirectly() {
-        return false;
-    }
-
-    /**
-     * A queue for a thread that must never sleep. It declines the reads that would go through the page cache, which may have
-     * to wait for memory, and signals the eventfd as each of the others ends.
-     */
-    default @Nullable ReadQueue newDirectQueue(int depth, int signal) {
-        return null;
-    }
-
     /** Says that a finished file is no likelier to be read than any other. */
     default void uncache(long id) {}
 
