@@ -3,7 +3,7 @@
 ## The problem
 
 At real size a cold operation took 111 µs of serving CPU, against a roofline of 33 and a target of 50. The nodes were 70% busy, which [stretches the tail](tail-of-0.8.0.md).
-Five threads each woke for a small batch, so wake-ups and system calls were the suspects. **The target is missed by far. What was kept saves about a twentieth.**
+Five threads each woke for a small batch, so wake-ups and system calls were the suspects. **The target is missed by far.** What was kept saved about a twentieth in trials, and the kept build took 113 µs in a run of its own.
 
 ## Where it goes
 
@@ -73,6 +73,18 @@ A cluster was too noisy to show the sieve. Two stores ran `bench/cold-store serv
 
 - A question takes Raft's connection only if that carried a frame in the last 2 ms, and has at most 32 KiB unconfirmed. Otherwise reads would wait behind large entries, or for an idle link to be dialled.
 - The trial flushed in Netty's tail tasks. Those can wait behind 64 long tasks, and heartbeats with them. Now a dialled connection's flush goes to the back of its loop's queue twice, unless 0.25 ms have passed. It never idles, and needs no timer.
+
+**Own reads lost.** They were built whole in `8e8f3ba2`, with a third network loop on four cores. There a network loop makes only direct reads, since a buffered one may wait for memory or for a hung
+disk's queue. So the lookup loops had to stay. Two builds ran in turn on a quiet VM, with 24 million keys:
+
+| Beside a full | Worst window's write p99, ms: without, with | Median write | Serving CPU |
+|---|---|---|---|
+| Payments, later round | 9.2, 10.4 | 4.0, 4.8 | 113, 112 |
+| Ledger, later round | 20.5, 34.3 (with 1.7% stolen; its other windows had 24 to 27.5) | 5.7, 7.0 | 118, 133 |
+| Payments, first fulls | 67.6 (with a bare sync of 74 ms; its other windows had 15 to 23), 18.2 | | |
+| Ledger, first fulls | 35.6, 23.8 | | |
+
+The rounds disagree, but in the first the host stole up to 1.6% from the build without them. The one clean pair favours that build, which is also the smaller. Pinning gained nothing.
 
 **io_uring lost, but in a rough trial.** The kernel allows it. Beside two nodes with epoll, a node with it gave away over a third of its leases in one run and all in another, and three such nodes formed no cluster. We did not find out why.
 For each lease that it kept, its network loops took 54 µs against 51. The profile bounds its gain at about 2 µs, since the cost of `send` is TCP, and not the call.
