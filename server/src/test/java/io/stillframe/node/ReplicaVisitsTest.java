@@ -17,8 +17,8 @@ import org.junit.jupiter.api.Test;
 class ReplicaVisitsTest {
     private static final int RANGES = 2000;
 
-    /** Two slices, since a timer may begin a walk and a sweep. */
-    private static final int VISITS_PER_STEP_MAX = 1100;
+    /** A slice of 512, and a look at the next. */
+    private static final int VISITS_PER_STEP_MAX = 514;
 
     private final TestCluster cluster = TestCluster.inZones("a", "b", "c");
     private final List<Key> keys = IntStream.range(1, RANGES)
@@ -91,6 +91,7 @@ class ReplicaVisitsTest {
                 .filter(TestNode::isUp)
                 .map(node -> (RangeHost) node.node.ranges())
                 .forEach(host -> first.put(host, host.replicaVisits()));
+        first.keySet().forEach(RangeHost::takeLongestWalk);
         Map<RangeHost, Long> last = new HashMap<>(first);
         long[] most = {0};
         cluster.simulator.runUntil(
@@ -106,6 +107,12 @@ class ReplicaVisitsTest {
                 .mapToLong(host -> host.replicaVisits() - first.get(host))
                 .max()
                 .orElseThrow();
-        return new Visits(most[0], total / time.toSeconds());
+        // One event of the simulator runs several tasks, so it may well have a few slices.
+        assertThat(most[0]).as("visits without a pause").isLessThan(RANGES);
+        long longest = first.keySet().stream()
+                .mapToLong(RangeHost::takeLongestWalk)
+                .max()
+                .orElseThrow();
+        return new Visits(longest, total / time.toSeconds());
     }
 }

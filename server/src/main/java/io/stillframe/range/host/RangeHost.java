@@ -361,6 +361,11 @@ public final class RangeHost implements Ranges, AutoCloseable {
         return replicas.visits();
     }
 
+    /** See {@link ReplicaTable#takeLongestWalk}. Any thread. */
+    public long takeLongestWalk() {
+        return replicas.takeLongestWalk();
+    }
+
     @Override
     public ApplyDelays applyDelays() {
         return parts.applyMeter.delays();

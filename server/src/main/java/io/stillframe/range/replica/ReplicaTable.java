@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class ReplicaTable {
 
     private final Map<Long, Replica> byId = new LinkedHashMap<>();
     private final LongAdder visits = new LongAdder();
+    private final LongAccumulator longestWalk = new LongAccumulator(Math::max, 0);
     private volatile ByKey byKey = new ByKey(new Key[0], new Replica[0]);
 
     public @Nullable Replica get(long id) {
@@ -82,6 +84,12 @@ public final class ReplicaTable {
 
     void countVisits(int count) {
         visits.add(count);
+        longestWalk.accumulate(count);
+    }
+
+    /** The most replicas that were taken at once, since the last call. */
+    public long takeLongestWalk() {
+        return longestWalk.getThenReset();
     }
 
     /** How often a tick or a walk has looked at a replica. */
