@@ -24,6 +24,29 @@ The source's `restore.*` settings are inherited once the load has ended.
 
 A chain is usually probed for missing files before it is chosen. That is a listing of every file, so only backups of up to 5,000 files are probed here. Damage in a larger one is gone round when it is met.
 
+## Measured
+
+`bench/drill online`: three new nodes of three cores each, on a shared VM, and a bucket that takes 30 ms. The chain is encrypted, and has a full of 1.4 GB and 24 incrementals.
+Each row is one run. Times to the first answer count from the start of the command, which includes forming the cluster.
+
+| Restore | First write | Job | Reads of closed keys: count, median, worst |
+|---|---|---|---|
+| Offline, twice | 10.7 s | 8.3 and 8.4 s | |
+| Online, 2 random reads a second | 6.7 s | 11.7 s | 13, 0.25 s, 0.76 s |
+| Online, 10 a second | 6.5 s | 10.9 s | 44, 0.26 s, 1.36 s |
+| The same, with pieces a third as large (not kept) | 7.3 s | 14.0 s | 55, 0.21 s, 1.11 s |
+| A made-up full whose catalog has 2.5 million sections, 5 a second | 4.6 s | Stopped while it read the catalog | 100, 0.09 s, 0.21 s |
+
+**Two aims are missed at this size.** The job takes 30 to 40% longer than offline, where the aim was 15%. One second of that is fixed: every node opens the backups before the cluster does.
+The loading itself took 1.3 to 2.3 s longer. The pieces' CPU is part of it, and perhaps the entry that a lane awaits after each parcel, to open the keys before it. Whether that
+grows with the size is not known. With all nodes on four busy cores and one read a second, both jobs took 28 s and the same CPU.
+
+And beside the load, the worst read took more than the second that was the aim for p99. Where pieces were timed, the slow ones came in the load's first seconds, while all lanes opened at once on cold nodes.
+
+The first figures were worse, since the stand-in for the bucket was one Python process that answered 250 requests a second.
+
+The scenario `online` passed 650 seeds. It caught each of four planted errors, in 10 to 50% of its seeds.
+
 ## Found on the way
 
 | Defect | Found by |
@@ -34,6 +57,7 @@ A chain is usually probed for missing files before it is chosen. That is a listi
 
 ## Left open
 
+- A load of 20 GB or more has not been timed.
 - A damaged file without a copy keeps the job running, and so holds back fulls. There is no command that gives its keys up.
 - While a voter is down, rows go through the log, as in any restore, which is several times slower.
 - Nothing has run against a real bucket, or on more than three real nodes.
