@@ -1,6 +1,5 @@
 package io.stillframe.wal;
 
-import io.stillframe.environment.Trial;
 import io.stillframe.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -17,7 +16,6 @@ final class GroupCommit {
     /** So long after a change at most, the log stores the parity that covers it. */
     private static final Duration PARITY_DELAY = Duration.ofSeconds(1);
 
-    private static final Trial CHAIN = new Trial("chain", 0);
     private final Loop loop;
     private final Loop strand;
     private final LogThreads threads;
@@ -179,22 +177,6 @@ final class GroupCommit {
             syncedEnd.write(segment, location, batch, needed);
             if (summed) {
                 parity.add(segment, location, batch);
-            }
-            if (CHAIN.get() == 1) {
-                synchronized (this) {
-                    if (!waiting.isEmpty() && hasRecords() && !parityDue) {
-                        durableEnd = pendingLocation;
-                        durableChanges = batchChanges;
-                        List<Runnable> next = waiting;
-                        waiting = new ArrayList<>();
-                        parity.takeFinished(this::add);
-                        write(next, true);
-                        return () -> {
-                            listener.afterBatch();
-                            callbacks.forEach(Runnable::run);
-                        };
-                    }
-                }
             }
             return () -> onWritten(batchChanges, callbacks);
         });
