@@ -67,7 +67,7 @@ A bare sync beside the nodes then had a p99 of 28 to 53 ms, so the disk stalled.
 | A compaction deletes its files at once, and the file system discards them | Seen on a smaller store: 134 MB in one step. But a look at one node during a stall showed only 51 MB, some seconds later |
 | The host's own disk, after many GB of new blocks | Not ruled out. One load by 0.6.0 had no such stall |
 
-Files are now deleted a few at a time. The one load with that had a worst window of 25 ms and a quiet probe, but it reused blocks of the load before. So the cause is not proved.
+Files are now deleted a few at a time. The one load with that had a worst window of 25 ms and a quiet probe, but it reused blocks of the load before. So the cause was not proved, and [it was none of these](#the-stall-was-the-builds).
 
 ## Other wrong guesses
 
@@ -95,4 +95,71 @@ The host spoiled the first pair. **The last run's 260 ms is the node's own:** no
 over three times its CPU in the trials, half of it for the old generation. So the heap is probably short at this size, where index pages fill their cache, and the export's start causes allocation stalls.
 Two changes here could make that worse, and neither was timed at this size: `Upkeep` lowers the collector just when no core is spare, and the export's spare buffers stay in the heap.
 
-The mistake was to tune on a third of the data, which never filled that cache. The next trials need the real size, with the collector's log and `why-slow`.
+The mistake was to tune on a third of the data, which never filled that cache. The next trials had the real size, with the collector's log and `why-slow`.
+
+### The heap was short, but not for that reason
+
+A first full after a load had windows of 20, 85, 181, 17, 15, 17, 18 and 16 ms. A histogram then showed 460 MB of [a compaction's past runs](bugs/past-runs-fill-the-heap.md). The second run has that mended,
+and [the export's files off the heap](export-memory.md). Its first four windows have no backup, and so show the former alone.
+
+| One load each | Before | After |
+|---|---|---|
+| Write p99 with no backup, ms | 24, 18, 16, 17 | 18, 11, 10, 10 |
+| Beside the full | 20, 85, 181, 17, 15, 17, 18, 16 | 16, 16, 175, 74, 12, 12, 14, 13, 13, 12 |
+| Collector, µs an operation: with no backup; at worst beside the full | 6 to 9; 26 | 5 to 8; 9 |
+| Most alive in the old generation, MB | 436 | 291 |
+| Allocation stalls; the longest, ms | 97; 129 | 3; 3 |
+
+### The stall was the build's
+
+The window of 175 to 181 ms was left, with a bare sync's p99 at 22 ms. The disk's counters showed about 500 MB written in a second, with a full queue, while no thread of a node was busy.
+We suspected the log's new segments, receipts that expire, RocksDB and the host. A bare writer of 130 MB/s met no stall in 75 s.
+
+A watch of `/proc/meminfo` ended it: 400 MB were dirty throughout, and then 3. They were Maven's downloads and jars. That machine lets dirty pages lie for ten minutes, and a build and a load take about as long.
+So it looked as if the stall followed the load. The benchmark now calls `sync` before it begins, for every release alike. Earlier figures of a first full from such machines may hold that stall, whichever release they are of.
+The paced deletion of files was built against it in error. It stays, since a discard did hold up syncs on a smaller store.
+
+Another stall, of 80 to 150 ms in each trial's first window, came with the runner's first look at the metrics: a network loop loaded 165 classes. HTTP now has a loop of its own. That was not timed again.
+
+### Rests, idle cores and the log
+
+Later fulls at real size, with the settings changing every five seconds. The two halves are two starts, and the second has the mended heap.
+
+| | Windows | Median write | Get p99 | CPU |
+|---|---|--:|--:|--:|
+| As it was | 21.5, 13.0, 12.2 | 6.0 | 5.8 | 142 |
+| The log's writer begins the next batch itself | 13.6, 12.9, 13.8 | 5.8 | 6.0 | 139 |
+| That, and the range loop never rests | 12.1, 13.1, 11.7 | 3.6 | 6.2 | 158 |
+| That, and the network loops never rest | 15.9, 17.7, 10.5 | 4.1 | 8.2 | 162 |
+| Upkeep is never lowered | 12.5, 13.3, 11.4 | 5.9 | 4.9 | 134 |
+| Background threads stay in the idle class down to a fifth of a core | 11.5, 11.3, 11.5 | 5.6 | 5.0 | 135 |
+| | | | | |
+| As it was | 12.0, 10.8, 11.6 | 5.1 | 4.7 | 134 |
+| The idle class as above | 11.6, 11.1, 10.2 | 5.0 | 4.8 | 132 |
+| **That, and the range loop never rests** | 10.9, 9.7, 10.0 | 3.8 | 5.2 | 150 |
+| That, and the writer begins batches | 10.1, 8.5, 8.5 | 3.6 | 4.8 | 151 |
+
+- A write meets the range loop's rest five times or more, and the network loop's twice. So the range loops now rest only when under an eighth of the cores is idle. **That costs 18 µs an operation while cores are spare,** and takes a quarter or more off the median.
+- Background threads stay in the idle class down to 0.4 cores, where it was 0.75. That value lies between the two that were timed: a fifth could leave an export below its least rate.
+- **Chained batches (`35284f2a`) were not kept.** They save 0.2 ms, and their gain in p99 showed in one start of two. A batch could then be cut in the middle of a step that runs alone, such as a split, which nothing has had to expect.
+- A soft limit of the heap, a core for each loop, and serving threads at nice -5 ran while the host stole CPU, and gave no figure. [The serving path](serving-path.md) has the designs that save work.
+
+### Other states, and transfers
+
+With 24 million keys, four windows beside the first full in each state, and one run. Traffic began 25 s before the full.
+
+| State | Worst window beside the full | With no backup | Median write | Longest stall |
+|---|--:|--:|--:|--:|
+| Loaded | 10.2 | 9.5 | 3.7 | 34 |
+| One node rebuilt | 9.3 | 9.0 | 3.6 | 32 |
+| Aged | 10.0 | 8.2 | 3.9 | 24 |
+| Restored into new nodes | 25.7 | 11.2 | 4.9 | 62 |
+
+After a restore the compilers took 8 µs an operation, so serving code that was still being compiled is the likely cause. With transfers, windows had 23 to 55 ms in one start, and 16 to 21 in another.
+The nodes were then three quarters busy, and `why-slow` gave 71% of the slowest requests' time to waiting for cores.
+
+### What stops it near 9 ms
+
+The slowest 1% of writes are mostly conditional updates, which are a cold get and then a put. With three nodes' 52,000 reads a second on the one disk, a get's p99 is 4.5 ms and a bare sync's 2 to 3.
+A log batch makes three trips there, for its writes, the inode and the flush, and takes 1.7 to 2.1 ms on average with its wait for the batch before. So the mean of a conditional update is already 5 ms, the goal for its p99.
+With a disk for each node, or a file system with a journal, it should be less. That was not measured.
