@@ -76,7 +76,8 @@ Three stories of whole promises now hold an upgrade back.
 
 No test shows a wrong answer without the timeline's wait. That would take a change of voters within the second.
 
-These seeds all passed: 800 of `failover`, 3,000 of `raft`, and 30 to 150 each of `addresses`, `pauses`, `outage`, `time`, `repair`, `rights` and `upgrade`. They ran before nodes asked each other about a silence.
+These seeds all passed: 1,400 of `failover`, 10,000 of `raft`, and 30 to 160 each of `cluster`, `zones`, `outliers`, `crowded`, `addresses`, `pauses`, `outage`, `time`, `repair`, `rights` and `upgrade`.
+The last seven, and 800 of `failover`, ran before nodes asked each other about a silence.
 
 ## After the revocation
 
@@ -107,6 +108,13 @@ Slowest read, put and transfer in the simulator, in ms: 75 to 110, 80 to 120 and
 
 Both runs are spoiled. Other programs ran on one node's cores, so that it gave its leases away with no fault, and the host withheld up to a fifth of the time. Thousands of requests failed in such periods.
 Only the first kill and the first freeze met three sound nodes. **So no target is shown to be met on real nodes, and the kill's are missed.**
+
+A small run, with nodes and client on three shared cores and 600 operations a second, showed when promises end. A stop of 300 ms revoked none, nor did 12 s in which all nodes lost 2% of their packets, or one without leases 5%.
+After a kill the followers revoked at 238 and 306 ms, and the slowest read took 586. A flapping link, in the second run above, stalled writes only at its first absence, since that now takes the node's leases.
+Write p99 was 87 ms before it, so the time back to 50 is not known.
+
+The fault test ran once with a late, an unreachable, a lossy and a flapping node, all on three cores. Each gave its leases away and was named, and no answer was wrong. It failed all the same:
+beside the first late node, a Java client refused 254 writes as `OVERLOADED`. A write took 7 s there with no fault, so the cause may be the cores. It was not traced.
 
 **A killed process closes its sockets late.** Linux first unmaps its memory. A JVM with a touched heap of 1 GiB took 110 to 200 ms on a busy virtual machine, and one of 256 MiB 60 to 70.
 So a node with a large heap is found by its silence, as a frozen one is. A helper process that shares the address space would let the sockets close first, as QEMU's asynchronous teardown does. That needs native code, and was not tried.
