@@ -50,6 +50,13 @@ class SpareCoresTest {
     }
 
     @Test
+    void andThroughABurstThatLeavesHalfACore() throws IOException {
+        startYielding();
+        passSecond(0.5, 0);
+        assertThat(system.inIdleClass()).containsExactly(UPLOADER, COMPILER);
+    }
+
+    @Test
     void theyCompeteAgainOnceStarvedAndUntilACoreIsIdle() throws IOException {
         startYielding();
         passSecond(0.3, 0.25);
