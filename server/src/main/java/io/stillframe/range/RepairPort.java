@@ -26,6 +26,7 @@ public interface RepairPort {
      * @param busy whether it leads, or has yet to apply committed entries
      * @param admitted whether it takes part. After a restart, that needs the word of a majority
      * @param sealedAt it has every version up to this timestamp
+     * @param lacksRows whether an online restore had yet to load some of its keys, so that nothing can be built on it
      */
     record ReplicaSeen(
             int node,
@@ -38,7 +39,8 @@ public interface RepairPort {
             boolean admitted,
             long lastTerm,
             long lastIndex,
-            long sealedAt) {}
+            long sealedAt,
+            boolean lacksRows) {}
 
     /**
      * What one range knows of an unfinished transaction.

@@ -19,7 +19,9 @@ import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.api.RepairCalls;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.backup.restore.PieceLoader;
@@ -345,6 +347,29 @@ class OnlineRestoreTest extends ClusterFixture {
         restored.call(new JobCalls.ResumeJob(job.job()));
         restored.hurry(job);
         assertThat(restored.contents()).isEqualTo(saved.subList(1, saved.size()));
+    }
+
+    @Test
+    void soItsDryRunDoesNotPromiseTheSurvivorsLastWrites() {
+        servePaused();
+        // The last range then has two pieces, and the write loads only one.
+        restored.call(new Admin.MergeRanges(key(KEYS - KEYS_PER_RANGE)));
+        ScheduleOptions rarely =
+                ScheduleOptions.DEFAULTS.with(Json.MAPPER.createObjectNode().put("full", "0 0 29 2 *"));
+        restored.call(new ScheduleCalls.AddSchedule(1, URI, true, rarely));
+        long unsaved = restored.await(() -> restored.client.put(key(KEYS - 1), VALUE));
+        pass(3);
+        restored.nodes.subList(0, 2).forEach(TestNode::cutPower);
+        pass(3);
+
+        RepairReport plan = restored.until(
+                () -> new RepairRanges(List.of(1, 2), URI, null, false, false, true, true),
+                report -> !report.spans().isEmpty());
+
+        assertThat(plan.spans().getLast().exactThrough()).isLessThan(unsaved);
+        assertThat(plan.spans().getLast().source()).isEqualTo(RepairCalls.Source.BACKUP);
+        assertThatThrownBy(() -> restored.call(new RepairRanges(List.of(1, 2), null, null, true, false, true, true)))
+                .hasMessageContaining("lacks keys of an online restore");
     }
 
     private JobInfo start() {

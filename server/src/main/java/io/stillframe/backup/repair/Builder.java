@@ -73,7 +73,7 @@ final class Builder {
         return refusal("no sound replica and no backup is left of the keys " + named(spans));
     }
 
-    private static StillframeException spentSurvivor(List<Span> spans) {
+    static StillframeException spentSurvivor(List<Span> spans) {
         return refusal("the surviving replica of the keys " + named(spans)
                 + " cannot be used without a backup. It is damaged, lacks keys of an online restore, or has rows of an interrupted repair or a cancelled restore"
                 + " over values that are no longer retained");

@@ -32,7 +32,11 @@ final class RepairPlanner {
     /** The spans that one node builds at once. */
     private record Lot(@Nullable ReplicaSeen survivor, List<Span> spans) {
         boolean isBare() {
-            return survivor == null || !survivor.sound();
+            return survivor == null || !survivor.sound() || survivor.lacksRows();
+        }
+
+        boolean hasSoundSurvivor() {
+            return survivor != null && survivor.sound();
         }
     }
 
@@ -145,12 +149,13 @@ final class RepairPlanner {
 
     /** Refuses to make an empty range unless the operator has accepted that. */
     void requireSources(Supply supply) {
-        List<Span> bare = lots.stream()
-                .filter(Lot::isBare)
-                .flatMap(lot -> lot.spans().stream())
-                .toList();
+        List<Lot> bare = lots.stream().filter(Lot::isBare).toList();
         if (!bare.isEmpty() && supply.collection() == null && !supply.acceptsEmpty()) {
-            throw Builder.noSource(bare);
+            List<Span> spans =
+                    bare.stream().flatMap(lot -> lot.spans().stream()).toList();
+            throw bare.stream().allMatch(Lot::hasSoundSurvivor)
+                    ? Builder.spentSurvivor(spans)
+                    : Builder.noSource(spans);
         }
     }
 

@@ -116,7 +116,8 @@ public final class LocalRepairs implements RepairPort {
                 replica.probation.isOver(),
                 isRemnant ? replica.state().tailEnd().term() : replica.log.termAt(last),
                 last,
-                replica.view().sealedAt());
+                replica.view().sealedAt(),
+                !replica.shape().fences().unloaded().isEmpty());
     }
 
     /** Whether an overtaken one is sound shows only once it is built on. */
