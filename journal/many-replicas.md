@@ -65,6 +65,19 @@ Each column is one run, on a virtual machine whose other cores were full. The fi
 **The p99 misses 50 ms,** with no backup too: each range loop is over half busy, and what is left in its profile is flat. In the last run, 41 requests were refused in the first 17 s of traffic, while the nodes' code was cold.
 In the simulator, where work takes no time, 5,900 elections end 0.4 s after they begin. So the rest of a real failover is the processor's.
 
+Two more runs had [revoked promises](quick-failover.md) too:
+
+| Operations a second | 10,000, with the kill during a full | 5,000, with the kill during rounds |
+|---|--:|--:|
+| Write p99 of the median second: alone; beside a full; beside rounds, ms | Not measured; 41; not measured | 26; 43; 50 |
+| Lag of continuous backup, s | | 1.3 to 4.2 |
+| A zone is killed: failed requests; the slowest, s | 0; **3.5** | 0; 2.2 |
+| Back to about the p99 from before, s | **6** | 5 |
+| It returns: failed requests; the slowest; all ranges whole, s | | 0; 0.9; 21 |
+
+So at 10,000 the aims of 3 s and 5 s were met in one run of two, and that of 50 ms in the other. A node learns that requests wait for a range only when a client's search gets to it. Telling it of all
+blocked keys at once might shorten the slowest request, and was not tried.
+
 ## The size of a range
 
 At the old default, 40 TB made 75,000 to 150,000 ranges. `range.auto-size` now doubles whenever the data would fill 10,000 ranges, up to 4 GiB.
