@@ -6,6 +6,8 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -46,7 +48,6 @@ final class S3Shortcut implements ExecutionInterceptor {
 
     private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
     private static final int PARTIAL_CONTENT = 206;
-    private static final int READ_BYTES = 128 << 10;
 
     /** A store that refuses it, as when only the SDK allows for a wrong clock, must not get every request twice. */
     private static final int REFUSALS_MAX = 3;
@@ -149,7 +150,15 @@ final class S3Shortcut implements ExecutionInterceptor {
             IntFunction<Fetched> room,
             Consumer<SdkHttpResponse> onAnswer)
             throws IOException {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        // The socket's own limit never ends an answer that trickles.
+        CompletableFuture<Boolean> inTime = new CompletableFuture<>();
+        inTime.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionallyAsync(
+                        _ -> {
+                            request.abort();
+                            return false;
+                        },
+                        ReadThreads.POOL);
         boolean whole = false;
         try {
             HttpExecuteResponse answer = request.call();
@@ -163,19 +172,14 @@ final class S3Shortcut implements ExecutionInterceptor {
                 return null;
             }
             Fetched bytes = room.apply(length);
-            DataInputStream in = new DataInputStream(body);
-            for (int at = 0; at < length; at += READ_BYTES) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    return null;
-                }
-                in.readFully(bytes.array(), at, Math.min(READ_BYTES, length - at));
-            }
+            new DataInputStream(body).readFully(bytes.array(), 0, length);
             body.close();
             whole = true;
             refusalsInARow.set(0);
             onAnswer.accept(answer.httpResponse());
             return bytes;
         } finally {
+            inTime.complete(true);
             if (!whole) {
                 request.abort();
             }

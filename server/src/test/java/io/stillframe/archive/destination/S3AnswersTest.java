@@ -124,6 +124,36 @@ class S3AnswersTest {
     }
 
     @Test
+    void aReadThatPassesTheSdkByIsGivenUpInTheTimeOfAnAttempt() {
+        int length = 100;
+        handler = exchange -> {
+            exchange.getResponseHeaders().add("Content-Range", "bytes 0-" + (length - 1) + "/" + length);
+            if (exchange.getRequestHeaders().containsKey("amz-sdk-invocation-id")) {
+                answer(exchange, 206, "x".repeat(length));
+                return;
+            }
+            try (exchange) {
+                exchange.sendResponseHeaders(206, length);
+                for (int sent = 0; sent < length; sent++) {
+                    exchange.getResponseBody().write('y');
+                    exchange.getResponseBody().flush();
+                    LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+                }
+            }
+        };
+        S3Clients.Timeouts brief =
+                new S3Clients.Timeouts(Duration.ofMinutes(1), Duration.ofSeconds(2), Duration.ofMillis(10));
+
+        try (Destination impatient = open(SeaweedFs.credentials("secret"), brief)) {
+            for (int read = 0; read < 2; read++) {
+                assertThat(impatient.read("data/a/file", 0, length))
+                        .asString(UTF_8)
+                        .isEqualTo("x".repeat(length));
+            }
+        }
+    }
+
+    @Test
     void aStoreThatAcceptsOnlyTheSdksReadsSoonGetsNoOthers() {
         handler = exchange -> {
             boolean bySdk = exchange.getRequestHeaders().containsKey("amz-sdk-invocation-id");
