@@ -8,6 +8,7 @@ import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import io.stillframe.backup.jobs.BackupPlan;
 import io.stillframe.backup.jobs.ClusterFence;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Fork;
@@ -209,7 +210,9 @@ final class Departures {
         // A full has only its own moment. The round after it has the last write's.
         boolean awaitsRound = schedule.continuous()
                 && coordinator.all().stream()
-                        .anyMatch(job -> job.kind() == JobKind.FULL && job.asOf() == schedule.lastSuccess());
+                        .anyMatch(job -> job.kind() == JobKind.FULL
+                                && job.plan() instanceof BackupPlan plan
+                                && plan.asOf() == schedule.lastSuccess());
         boolean done = (schedule.lastSuccess() >= row.lastWrite() && !awaitsRound) || schedule.lastSuccess() == 0;
         return done || schedule.continuous()
                 ? completedFuture(new Saving(done, schedule.lastSuccess()))
