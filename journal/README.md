@@ -50,6 +50,9 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [A standby, and rolling a prefix back](standby.md) | Following a collection, promotion and `--replace` |
 | [The borrowed full](borrowed-full.md) | Backups within seconds of a failover, one history across owners, and the watch for a live owner |
 | [Switchover](switchover.md) | Moving to a standby with every write, and back |
+| [Warming a standby up](warm-standby.md) | Scratch nodes in its own process, so that its code is compiled before it serves |
+| [Serving during a restore](online-restore.md) | Rows stamped with the birth, pieces on demand, and why no failure ends the job |
+| [Restoring a chain from a bucket](bucket-restores.md) | Faster lanes, what new nodes cost, and a miss |
 | [A former source becomes a standby](rejoin.md) | Rejoining without a full copy |
 | [A source stops for its successor](own-stop.md) | What stops a former source, and what must not |
 | [The disaster drill on separate machines](disaster-drill.md) | Losing a whole cluster under load |
@@ -103,6 +106,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [An outage on probation](outage-on-probation.md) | Serving while only wall clocks tell how long the cluster was off |
 | [One trip to the disk for a batch](one-trip-for-a-batch.md) | Direct writes, and a second copy in place of a second sync |
 | [One judge of who may lead](who-may-lead.md) | Lossy, late, pausing, starved and far nodes |
+| [Revoking promises](quick-failover.md) | When followers give up on a leader, what counted on a whole promise, and why a kill is noticed late |
 | [A replica has one state, and a hold has an owner](replica-state.md) | What stops a replica applying, and which invariants are checked |
 
 ## Storage
@@ -127,6 +131,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | Entry | About |
 |---|---|
 | [The metadata group, and how nodes get into a cluster](metadata-group.md) | One authority that requests do not depend on |
+| [Many replicas on a node](many-replicas.md) | 50,000 of them, the window of campaigns, and the size of a range |
 | [Placement](placement.md) | Spreading replicas while sharing ranges with few peers |
 | [Spreading empty ranges](spreading-ranges.md) | Why freshly split ranges stayed on three nodes |
 | [What splits and requests waited for with 1,000 nodes](wide-stalls.md) | Stalls on the metadata leader |
@@ -149,7 +154,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Requests of very many keys](large-requests.md) | Keeping one huge request from stalling the rest |
 | [The tail of write latency at high load](write-tail.md) | Where the slowest writes wait |
 | [Background work on spare cores](spare-cores.md) | Which threads get a core first on a busy machine |
-| [The tail of 0.8.0](tail-of-0.8.0.md) | Priorities, rests and the stall after a load, beside 0.6.0 |
+| [The tail of 0.8.0](tail-of-0.8.0.md) | Priorities, rests, a full heap and a stall that was the build's, beside 0.6.0 |
+| [The serving path](serving-path.md) | Where a cold operation's CPU goes; five designs, and why 50 µs is missed |
 | [What a get costs](cost-of-a-get.md) | One wait for a line of gets, and a get that keeps what it read |
 | [The garbage of a write and of an export](garbage-of-writes.md) | Buffers that are used again, and what is left |
 | [Saying what the slowest requests waited for](why-slow.md) | Tracing every request, and judging the backups' share |
@@ -185,6 +191,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The performance of version 0.3.0](performance-of-0.3.0.md) | That release's figures on one machine |
 | [The large runs of version 0.3.0](scale-of-0.3.0.md) | That release's figures on many machines |
 | [Where an exported full's CPU goes](cheaper-exports.md) | Two designs that lost |
+| [An export that stays off the heap](export-memory.md) | Direct buffers, one file at a time, and fewer questions |
 | [A node that returns](returning-nodes.md) | What it costs the others |
 | [A node that is short of CPU](starved-nodes.md) | How it is found |
 | [Crowded machines](crowded-machines.md) | CPU and the tail, with cores stolen |
@@ -216,3 +223,4 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The last check of 0.7.0](last-check-of-0.7.0.md) | Each promise against the clients' record |
 | [Pinning what a request costs](request-costs.md) | Counting a request's syncs, frames, thread changes and timers |
 | [Features drawn together in the simulator](features-drawn-together.md) | One seed that draws features freely, and what it found |
+| [The time that all tests take](test-time.md) | The order of CI's checks, and the compiler's flags |

@@ -18,6 +18,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Any refusal with status 400 ended the quicker checksum](any-bad-request-ended-the-quicker-checksum.md)
 - [Each opening of a bucket asked for new credentials](each-opening-of-a-bucket-asked-for-credentials.md)
 - [One bad download failed a restore, and could condemn a sound backup](one-bad-download-counts-as-damage.md)
+- [A read that passed the SDK by had no limit on its time](trickling-read-has-no-limit.md)
 
 ## Keys and encryption of backups
 
@@ -92,6 +93,10 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A standby that could still go back ran its source's tiers](an-unfinalized-standby-ran-inherited-tiers.md)
 - [A client stayed with a standby that never opened](client-stays-with-a-standby-that-never-opened.md)
 - [A former source lacked a fresh standby's guards](former-source-is-no-fresh-standby.md)
+- [One damaged catalog or index kept an online restore from loading anything](damaged-index-stops-an-online-load.md)
+- [`status` did not say that a cluster which was still loading had no backups](no-word-of-missing-backups-during-an-online-load.md)
+- [A promotion after a committed switchover lost the last writes](promotion-after-a-switchover-loses-writes.md)
+- [A rejoin chose a time at which a restore had already closed its keys](rejoin-reads-inside-a-fence-that-the-ledger-lacks.md)
 
 ## Schedules and continuous backup
 
@@ -136,6 +141,10 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A new schedule claimed a backup that it could not follow](a-new-schedule-claims-a-backup-that-it-cannot-follow.md)
 - [`backup copy --keep 6m` would have pruned a copy to six minutes](a-copy-is-pruned-to-six-minutes.md)
 - [A schedule that came with a restore deleted backups that nothing replaced](inherited-schedule-prunes-what-the-successor-lacks.md)
+- [A short outage of the store failed a scheduled drill](a-short-outage-fails-a-drill.md)
+- [An abandoned drill went on restoring](an-abandoned-drill-goes-on.md)
+- [A round that an incremental overtook lost its history](an-overtaken-round-loses-its-history.md)
+- [A late full passed for the backup of a switchover's last write](late-full-hides-the-last-round.md)
 
 ## Backups and collections
 
@@ -211,6 +220,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [An expired certificate opened new connections](expired-certificate-connects-by-resuming-a-session.md)
 - [With two authorities, `cert create` made pairs that nodes refused](renewal-with-two-authorities-makes-dead-certificates.md)
 - [Withdrawn rights outlast the command](withdrawn-rights-outlast-the-command.md)
+- [A former source gave revoked users their rights back](former-source-gives-rights-back.md)
 
 ## The Redis protocol
 
@@ -309,6 +319,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [An outage of under a minute was believed at once](short-outage-is-believed.md)
 - [Cluster time lagged beside a node that knows no probation](time-lags-beside-an-old-node.md)
 - [A compaction's past runs filled the heap](past-runs-fill-the-heap.md)
+- [The `free` scenario's operator never ended a probation](free-scenario-never-ends-a-probation.md)
 
 ## Old disks and reboots
 
@@ -390,6 +401,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [RocksDB's list of tables: a torn write was damage, and damage a torn write](torn-manifest-sets-a-sound-store-aside.md)
 - [Two bad blocks in different ranges stopped the whole cluster](two-bad-blocks-stop-the-whole-cluster.md)
 - [Damage across an idle log's last two batches passed for a torn write](wiped-end-of-an-idle-log.md)
+- [A range was called whole just as its dispute ended](range-is-called-whole-as-its-dispute-ends.md)
 
 ## Placement and bad links
 
@@ -412,6 +424,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Receipts filled the heap, and again at every start](splitting-after-a-load-stops-the-cluster.md)
 - [A metadata leader that had been frozen called the cluster whole on old news](woken-metadata-leader-calls-the-cluster-whole.md)
 - [A lease could not be moved to a far node](lease-cannot-move-to-a-far-node.md)
+- [A removed replica stayed if it was still applying when it was told](removed-replica-misses-its-notice.md)
 
 ## Memory, connections and overload
 
@@ -437,6 +450,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [In a flood, a request had its connection reset and got no answer for 20 s](no-answer-for-20-s-after-a-connection-reset.md)
 - [Pipelined deletes of large values stalled a healthy range](pipelined-deletes-of-large-values-stall-a-range.md)
 - [Waiting writes kept out the outcome that they waited for](waiting-writes-keep-out-the-outcome-that-they-wait-for.md)
+- [An overloaded source could not be paused](overloaded-source-cannot-be-paused.md)
+- [Transactions turn each other away on full nodes](transactions-turn-each-other-away.md)
 
 ## Range repair
 
@@ -481,6 +496,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A repair waited for cluster time for ever, on nodes without leases](repair-waits-for-company.md)
 - [`EXEC` committed across a repair that was run a second time](repeated-repair-makes-no-branch.md)
 - [`status` offered a repair that can lose writes, where `node lost` was enough](status-offers-a-repair-before-node-lost.md)
+- [During an online restore, a repair's plan promised writes that the repair then dropped](repair-plan-trusts-an-unfilled-survivor.md)
 
 ## Change feeds and breaks in history
 
