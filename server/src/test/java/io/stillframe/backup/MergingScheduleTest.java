@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import io.stillframe.archive.format.RoundId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -77,6 +78,21 @@ class MergingScheduleTest extends ClusterFixture {
                 .isTrue();
         assertThat(exportedFulls()).isEqualTo(1);
         assertThat(cluster.status().unprovedSeconds()).isBetween(0.0, 120.0);
+        assertAllIsWell();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0 * * * * *", "24 * * * * *"})
+    void noIncrementalRunsPastTheMomentOfAMergedFull(String full) {
+        schedule(full, null, Duration.ZERO, Pace.USUAL, false);
+        BackupSummary merged = awaitBackup(backup -> MergeId.isMerged(backup.id()));
+        long later = merged.asOf() + Duration.ofSeconds(10).toNanos();
+        awaitBackup(backup -> backup.asOf() > later && !RoundId.isRound(backup.id()));
+
+        assertThat(outside.list())
+                .filteredOn(backup -> !backup.startsChain() && !RoundId.isRound(backup.id()))
+                .anyMatch(backup -> backup.asOf() == merged.asOf())
+                .noneMatch(backup -> backup.from() < merged.asOf() && merged.asOf() < backup.asOf());
         assertAllIsWell();
     }
 

@@ -325,9 +325,23 @@ record BackupProcedure(
 
     /** A schedule goes on from an early end at once. An operator would take it for the time that was asked for. */
     private long endOf(Job job, long start, long asOf) {
-        return job.order().schedule() == Order.BY_OPERATOR
-                ? asOf
-                : times.earlyEnd(start, asOf).orElse(asOf);
+        if (job.order().schedule() == Order.BY_OPERATOR) {
+            return asOf;
+        }
+        long end = endAtMerge(job, start, asOf);
+        return times.earlyEnd(start, end).orElse(end);
+    }
+
+    /** An incremental that ran past a merged full's moment would be kept for as long as that full, with all its earlier changes. */
+    private long endAtMerge(Job job, long start, long asOf) {
+        return store.all().stream()
+                .filter(other -> job.kind() == JobKind.INCREMENTAL
+                        && other.kind() == JobKind.MERGE
+                        && other.order().schedule() == job.order().schedule())
+                .mapToLong(merge -> merge.order().asOf())
+                .filter(moment -> start < moment && moment < asOf && times.mayEndAt(moment))
+                .max()
+                .orElse(asOf);
     }
 
     /** Gives the reason why the backup can never be complete, if there is one. */

@@ -94,21 +94,22 @@ public final class ReadTimes {
 
     /** Where a backup of the period should end instead, if its manifest would have to name too many restores. */
     public OptionalLong earlyEnd(long from, long to) {
-        Breaks breaks = ledger.breaks();
         List<RunningRestore> restores = new ArrayList<>(restoresDuring(from, to));
         restores.sort(Comparator.comparingLong(restore -> restore.window().first()));
         long bytes = 0;
         for (RunningRestore restore : restores) {
             bytes += RestoreNote.bytesAtMost(restore);
             long before = restore.window().first() - 1;
-            if (bytes > NOTES_BYTES_MAX
-                    && before > from
-                    && !breaks.hasLost(before)
-                    && breaks.loadInTheWayAt(before).isEmpty()) {
+            if (bytes > NOTES_BYTES_MAX && before > from && mayEndAt(before)) {
                 return OptionalLong.of(before);
             }
         }
         return OptionalLong.empty();
+    }
+
+    /** Whether a backup that nobody asked for that moment can end at it. */
+    boolean mayEndAt(long moment) {
+        return !ledger.breaks().hasLost(moment) && ledger.breaks().loadInTheWayAt(moment).isEmpty();
     }
 
     /** See {@link Breaks#historyFor}. */

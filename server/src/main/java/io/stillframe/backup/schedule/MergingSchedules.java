@@ -1,5 +1,7 @@
 package io.stillframe.backup.schedule;
 
+import java.util.OptionalLong;
+import io.stillframe.backup.jobs.BackupPlan;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.backup.api.JobKind;
@@ -153,8 +155,23 @@ final class MergingSchedules {
         } else if (due != null && (state.proof.needsExportedFull() || isExporting(schedule))) {
             store.deleteMerge(schedule.id(), term.leader().changes()).commit();
         } else if (due != null && saved >= due.at()) {
-            createJob(schedule, saved);
+            long moment = endOfIncrementalSince(schedule, due.at()).orElse(saved);
+            if (moment <= saved) {
+                createJob(schedule, moment);
+            }
         }
+    }
+
+    /** Rounds reach it within seconds, long before it is complete. One that has yet to choose its end takes the merge's moment. */
+    private OptionalLong endOfIncrementalSince(Schedule schedule, long time) {
+        return coordinator.all().stream()
+                .filter(job -> job.kind() == JobKind.INCREMENTAL
+                        && job.order().schedule() == schedule.id()
+                        && job.plan() instanceof BackupPlan
+                        && (!job.hasEnded() || job.state() == JobState.COMPLETE))
+                .mapToLong(Job::asOf)
+                .filter(end -> end >= time)
+                .max();
     }
 
     /** Adds to the commit that ends a merge job. */
@@ -225,18 +242,18 @@ final class MergingSchedules {
     }
 
     /** A fingerprint is taken once the full is complete, and needs the history of its time. */
-    private void createJob(Schedule schedule, long saved) {
+    private void createJob(Schedule schedule, long asOf) {
         Changes changes = store.deleteMerge(schedule.id(), term.leader().changes());
-        long history = coordinator.times().historyFor(saved);
+        long history = coordinator.times().historyFor(asOf);
         if (schedule.location().fingerprinted() && history >= term.leader().gcThreshold()) {
             changes.protect(new Protection(
                     ScheduleStore.ownerForMerge(schedule.id()),
                     history,
-                    term.runningTime().after(saved, term.leader().settings().get(Setting.HISTORY_MAX_HOLD))));
+                    term.runningTime().after(asOf, term.leader().settings().get(Setting.HISTORY_MAX_HOLD))));
         }
         try {
             coordinator.create(
-                    new Order(0, JobKind.MERGE, schedule.location(), saved, false, Span.ALL, schedule.id()), changes);
+                    new Order(0, JobKind.MERGE, schedule.location(), asOf, false, Span.ALL, schedule.id()), changes);
         } catch (StillframeException refusal) {
             Schedule next =
                     schedule.withMissed(JobKind.FULL, "its merge was skipped: " + refusal.getMessage(), term.time());

@@ -250,7 +250,7 @@ public final class Scheduler {
                 continuous.noteGap(schedule.id());
             }
         }
-        if (next.incremental() != null && endedEarly(job)) {
+        if (next.incremental() != null && (endedEarly(job) || endedAtEarlierMerge(job))) {
             next = next.with(JobKind.INCREMENTAL, next.incremental().dueAt(term.time()));
         }
         held.put(next, changes);
@@ -259,6 +259,13 @@ public final class Scheduler {
         }
         continuous.allowJob(schedule.id());
         pruning.request(schedule.id());
+    }
+
+    private boolean endedAtEarlierMerge(Job job) {
+        return coordinator.all().stream()
+                .anyMatch(merge -> merge.kind() == JobKind.MERGE
+                        && merge.order().asOf() == job.asOf()
+                        && merge.id() < job.id());
     }
 
     private boolean endedEarly(Job job) {
