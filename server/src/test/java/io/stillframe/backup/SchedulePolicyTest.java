@@ -247,13 +247,14 @@ class SchedulePolicyTest extends ClusterFixture {
         destination.beforeEachCall((_, name) -> {
             // A pass lists the files of the full that stays, just before it deletes the others.
             if (!raised[0]
-                    && name.equals("data/" + before.get(before.size() - 2).id())) {
+                    && name.equals("data/" + before.get(before.size() - 3).id())) {
                 raised[0] = true;
                 alter("'keep_nanos': 0");
             }
         });
 
-        alter("'keep_nanos': 10000000000");
+        // Between two fulls, so that no millisecond decides which one stays.
+        alter("'keep_nanos': 15000000000");
         pass(30);
 
         assertThat(raised[0]).isTrue();
