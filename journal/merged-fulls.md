@@ -187,6 +187,18 @@ The third evening is at 175 s, so the run still has no time to spare. A new work
 The worker now starts from the class cache, in 2.0 CPU-seconds in place of 4.1 up to its first request. Letting a node finish its slice when a worker appears is untried. The run also showed that [an outage failed a drill](bugs/a-short-outage-fails-a-drill.md), and a
 small one that [abandoned drills went on](bugs/an-abandoned-drill-goes-on.md).
 
+A second run of `--all-options` had all those changes, and twelve cores of a full machine.
+
+| | |
+|---|---|
+| The collection's days | 35, 82, 122 and 108 MB, of which the pin kept 24 |
+| Merges | Four, of which three lost their worker. The first was done at 98 s, and proved at 115 s |
+| Drills | One ended, and passed. The others began anew with a new leader or worker |
+| Pin, pruning and `backup verify` | Right in both places |
+| Restores | 44 were exact: all 27 listed moments of the collection, 15 of the copy, and a random one from each. **A time limit then stopped the run,** once it had only two cores. The checker passed its record |
+
+Without the pin, its third day would have had 16 MB more than its second, and failed. That was [one incremental](bugs/merged-full-keeps-an-incremental-that-it-holds.md), which now ends at the merge's moment.
+
 ## Merging is still not the default
 
 It was to become the default once `--merge --continuous` passed every time. One more run, on four cores of a machine with a load of about 100, **failed** before its

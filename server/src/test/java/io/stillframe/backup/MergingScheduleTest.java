@@ -1,6 +1,5 @@
 package io.stillframe.backup;
 
-import io.stillframe.archive.format.RoundId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
@@ -21,6 +20,7 @@ import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.SealedFiles;
 import io.stillframe.audit.Mismatches;
 import io.stillframe.backup.api.JobCalls;

@@ -109,7 +109,8 @@ public final class ReadTimes {
 
     /** Whether a backup that nobody asked for that moment can end at it. */
     boolean mayEndAt(long moment) {
-        return !ledger.breaks().hasLost(moment) && ledger.breaks().loadInTheWayAt(moment).isEmpty();
+        return !ledger.breaks().hasLost(moment)
+                && ledger.breaks().loadInTheWayAt(moment).isEmpty();
     }
 
     /** See {@link Breaks#historyFor}. */

@@ -1,12 +1,11 @@
 package io.stillframe.backup.schedule;
 
-import java.util.OptionalLong;
-import io.stillframe.backup.jobs.BackupPlan;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.jobs.BackupPlan;
 import io.stillframe.backup.jobs.Coordinator;
 import io.stillframe.backup.jobs.Job;
 import io.stillframe.backup.jobs.Order;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

@@ -263,9 +263,8 @@ public final class Scheduler {
 
     private boolean endedAtEarlierMerge(Job job) {
         return coordinator.all().stream()
-                .anyMatch(merge -> merge.kind() == JobKind.MERGE
-                        && merge.order().asOf() == job.asOf()
-                        && merge.id() < job.id());
+                .anyMatch(merge ->
+                        merge.kind() == JobKind.MERGE && merge.order().asOf() == job.asOf() && merge.id() < job.id());
     }
 
     private boolean endedEarly(Job job) {
