@@ -148,7 +148,7 @@ a `resolved` that runs ahead, a write with two timestamps, a part of an import a
 | Reverse scans | Java's call and the command |
 | Named users | Rights to write, revocation on an open connection or during a fault, and the audit log |
 
-The fault test's page lists [what it never shows](../docs/fault-test.md#what-no-record-of-this-test-shows), with the tests that do.
+The fault test's page lists [what it never shows](what-the-tests-check.md#what-no-record-of-this-test-shows), with the tests that do.
 
 ## The outside cases
 
