@@ -85,3 +85,28 @@ job of that size; `SummaryTest` reaches summaries with long keys.
 Summaries have a table of their own. Had they been checkpoints without a place, a coordinator of the first release
 would have published them as empty stretches. Now it does not see them, and repeats their work. A later coordinator
 notices the overlap and drops the summaries. That path was reasoned through, and has no test.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+A job moves work to another replica if a node is dead or far behind the others, or if its disk or the destination has not answered it for 20 s.
+Rounds then avoid that node for five minutes. They also avoid a node that has failed a round, for example because its key file is wrong.
+
+When its share ends, each node logs how much it exported, and how much of the time it waited for each thing below.
+
+A job can be paused, resumed and cancelled until it starts to write its manifest or lift its fence. A backup that has
+tried to write its manifest for a minute can be cancelled again. Its files stay, since the manifest may yet appear. A paused job still
+holds its history. At most 32 jobs are unfinished at once. The newest 500 ended ones are listed for 14 days, and each collection's newest backup for good.
+
+| The destination | The job |
+|---|---|
+| Is down, throttles, is unmounted or full, or no credentials can be fetched | Waits, with pauses of up to 8 s. Repeated uploads count against `export.rate` |
+| Refuses the credentials or rights, or the key file cannot be read | Waits for you to mend that |
+| Is slow | Writes smaller files, and gives each more time |
+| Hangs | Waits. It keeps no thread that another collection needs, and other backups go on with smaller files |
+| Cannot be read or written from one node | Goes on with the others. A scheduled backup also begins without a minority that lacks the share or the key file. If the failing node leads the metadata group, it hands the lead to another. That one must reach this collection, and all that the old leader reaches |
+| Lacks conditional writes | Is refused at its start |
+
+`status` warns of a job that has been held up for a minute. A job that you start by hand is stricter until it has begun, since its
+URI may be mistyped. A refusal by any node then ends it at once. So does an outage of 30 s, unless some listed job has reached that collection.

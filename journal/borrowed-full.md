@@ -95,3 +95,23 @@ after it was saved at 12.4 s. Now that is 3.8 and 8.7 s, and in a second run 3.7
 ## Planted errors
 
 `BorrowedFullTest` caught ten of eleven. It missed a reader that ignores a rollback which was running in the lender at the fork. `BorrowedChainTest` catches that, and a repair that leaves out the borrowed rows.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| If | Then |
+|---|---|
+| The command is refused because the owner has written in the last seconds | It watches the collection for 3.5 s, or up to 8.5 s if the owner was idle, or was exporting without continuous backup. The time since this cluster read the owner's newest backup counts as watched. Stop the owner or, to end its backups while it runs, add `--force`. An owner that is between two backups is not seen |
+| There is no `Borrowed full` | The collection does not reach the restored moment, or has damage there, or the history since the recovery is gone. The schedule exports a full. `status` gives the reason, or names the gap |
+| The new cluster fails too | Recover and take over as before. Up to 100 borrowed fulls can rest on each other |
+| `backup list` says that a borrowed state is lost | Replace the former cluster's files from a copy. The schedule exports a full meanwhile |
+
+The collection stays one history. Its newest state needs no `--cluster`, and only a moment that two clusters cover does. Nothing deletes a backup that a listed
+borrowed full needs. Otherwise the former cluster's backups age under the `--keep` and tiers of the schedule that came from it, not counting the time from
+the restored moment to the recovery. They all stay until you run `backup delete` if:
+
+- They have a write that the successor lacks, as after a restore to an earlier time. A copy then keeps them too.
+- The schedule was created after the recovery, or keeps less than the former cluster's last did.
+
+Borrowed keys show the time of the recovery as their timestamp. Version 0.7.1 neither reads nor prunes a collection beside a borrowed full.

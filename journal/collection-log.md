@@ -93,3 +93,36 @@ So the aim of one second for the first two was missed there. The worst listing t
 
 With a real node and 27,000 backups, `bench/old-collection` took 1.4 s for an incremental and 2.2 s for a first round, against 1.2 and 1.4 s with 100.
 Starting the command is about 1 s of each. The adoption took 38 s with a thread for each manifest, and 7 s in one run with batches of 64.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+A manifest may also be sound, while the store fails to read it. If a later full can be read, commands leave that backup out and go on.
+A restore that may need the backup waits. `--keep` leaves it alone, and `backup delete` treats it as sound. A schedule's next incremental
+still starts where its last one ended, so there is no gap once the store can read the manifest again.
+
+A collection keeps a numbered log of its backups, owner and key. So listing, restoring and backing up read only the manifests that
+they need, however old the collection is. Copy a collection whole, and remove backups only with `backup delete`.
+A copy that was made while backups completed may list a newest backup that it lacks, or omit one. So may a log that has lost its last entries.
+A restore, a promotion, a repair and `backup verify` read the omitted backups all the same. `backup delete` keeps what they need, and
+`backup list` warns of them. Run `backup reindex` and `backup verify` on such a collection. Remove a newest backup that it lacks with `backup delete`.
+If the newest manifests are gone too, only a cluster that wrote or restored them can tell. There, `restore` asks for `--as-of`, as it does for an older copy.
+
+Each listing and each incremental checks the newest 256 manifests, less those of replaced rounds, and all that a restore of the newest state needs. So nothing is built on a broken
+chain, and a chain of thousands of incrementals slows both until the next full. A deletion checks the chains that it relies on. After each
+of its jobs, a schedule also checks 256 older manifests, in turn. It notes the bad ones in the log, and from then on `backup list` and `status` name them.
+In a collection without a schedule, only `backup verify` finds those.
+
+`backup verify` notes in the collection which backups have damaged manifests or data, if it may write there. `backup list` then names
+them, and leaves out the periods that no other chain covers. A restore takes such a chain if there is one.
+Otherwise it reads the keys that it wants of that backup again, up to 256 MiB. Unless they are sound, it is refused with the newest time that works.
+`--accept-incomplete` makes it try all the same.
+If the newest moment has none, its schedule starts a full after its next job or fold, and `status` warns. An incremental by hand is refused until that moment has one or a full is complete.
+After you have replaced a data file, verify its backup again.
+
+| If | Then |
+|---|---|
+| A file of the log is damaged or missing | Commands read its second copy. `backup verify` names the file |
+| Both copies are damaged or missing, the whole log is, or a checkpoint is in an archive tier | Commands read all manifests instead, and warn. A writer that needs the lost file makes a new log |
+| You have added or removed a backup's files by hand, or want a damaged log mended now | Run `backup reindex URI`, with `--key-file` if it is encrypted |

@@ -113,3 +113,24 @@ and a disk is nearly full, serving wins.
 
 More than three nodes; an object store's latency, which adds about ten requests in a row to each round; and data larger than
 memory, where a wider round reads runs from disk.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+- Rounds are exported like any backup, within `export.rate` and the same slots, but go ahead of other jobs. They are not
+  in `job list`, and `--rate` does not limit them. An idle range costs them no read, no log entry and no message.
+- Rounds are *folded*: every 104 s one wider round replaces them, and every hour an incremental job replaces the wider rounds. So a
+  restore reads at most about 70 more backups than with hourly incrementals. Giving `--incremental` too changes both periods. No wider round replaces fewer than ten.
+- While nothing is written, an empty round follows every eight seconds, and replaces the one before. That keeps the
+  cost of requests low. The first write is saved as quickly as any other.
+- Each change is therefore exported three times, but stored once in the end. Rounds are deleted only once their replacement has been read back.
+- The lag is the age of the newest moment that can be restored. `status`, `schedule list`, the console and a
+  metric show it. `status` warns above 30 s, with the cause.
+- At each wider round, the schedule reads the chain's manifests again. If one is damaged, it starts a job that mends the chain.
+- After a short outage the next round makes up for it. After an outage of over five minutes, or a long first full, an
+  incremental job catches up instead, and rounds go on when it ends. No gap is left either way.
+- Rounds go on after a failed incremental, and while a disk is nearly full. With such a disk, the schedule holds at most ten minutes of
+  history beyond `history.retention`. The hour's wider rounds then stay, and no incremental replaces them.
+- Rounds need the metadata group, and a working replica of every range. They wait for a restore of all keys.
+- Ten seconds after `schedule drop`, the cluster tries once to delete the files of unfinished rounds. `backup verify` names any that are left.

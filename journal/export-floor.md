@@ -58,3 +58,22 @@ node. Asking the nodes to open the destination while the coordinator does would 
 
 The floor also cannot hold once a node must scan over six times what it saves, or more than `export.rate`. At the end of
 `bench/compare` the ratio is [near that](backup-speed.md#less-cpu-for-each-byte).
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+One governor on each node shares it between requests and background work. It always allows a job its least rate, which takes some idle CPU. The job gets more
+while the p99 of the node's reads and of its writes are under 10 ms, and within 25% or 1 ms of their usual.
+
+| `backup create` or `schedule create` with | The job's least rate on a node |
+|---|---|
+| Neither option | 31 MB/s of keys and values from start to end, shared by all such jobs. To keep that average, a node aims at 36 MB/s. After a delay it adds 18 MB/s, to make up for as much as 30 s of lost time |
+| `--deadline 6h` | What it takes to end in 85% of that time, from what is left. It may be above or below 31 MB/s |
+| `--rate 20MiB` | As with neither, but the job never scans more than that in a second |
+
+A schedule's option applies to each of its fulls and incrementals. `export.rate` caps them all together. A node may have to scan six
+bytes for each one that it saves, so leave that setting well above it.
+
+`status` warns at once of a deadline that needs more than `export.rate`, and after 20 s of one that the job is too slow
+for. A job that misses its deadline goes on at the usual pace.

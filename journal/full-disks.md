@@ -50,3 +50,18 @@ All ranges share one log of 1 GiB. If other ranges wrote that much during a copy
 were gone when it ended, and it began again. The leader now keeps them until the receiver has caught up (`LogHolds`); the
 log's cleaner already carried unreleased entries forward. Sending entries beside the copy would avoid even that, but
 a hollow replica would need a log that starts at an index it may never reach.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| Event | What happens |
+|---|---|
+| Free space is under 2 GiB (or 10%, if that is less) | `status` warns, and the node gets no new replicas |
+| Free space is under 1 GiB (or 5%) | The node gives its leases and replicas away. While a majority of a range's nodes are that full, writes other than deletes are refused at once. On a disk of under 2.5 GiB, this happens at 128 MiB, and the warning at 256 |
+| Free space is under 192 MiB, or 96 on a disk of under 2.5 GiB | The node refuses deletes too, since they take room until their history expires. The first refusal makes it delete its `ballast`, so try again. After that, lower `history.retention` or free some space |
+| Free space nears 64 MiB | The node takes no more log entries, and falls behind. It catches up by itself once there is room. After a minute without room, it deletes replicas that have fallen behind, one at a time. It deletes only those whose range has a majority without them. They are copied again once there is room |
+| `EXPIRE`, `PERSIST`, `GETEX` or `APPEND` find no room to write their whole value again | They wait. If such writes are already committed, their replica applies them as history expires or space is freed, and serves nothing until then. After ten seconds its disk counts as full. A node that has no `ballast` left needs 128 MiB freed to start |
+| Something else fills the disk | The node deletes its `ballast`, and so can still start, serve reads and collect history. A node that exits because it met the full disk first needs only a restart |
+
+Free space, here and in `status`, leaves out room for one copy of RocksDB's files, which it may need at any moment.

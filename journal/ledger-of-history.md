@@ -72,3 +72,26 @@ So the code is not shorter, as had been hoped. It has one reader of each row.
 These are arithmetic. The wait overlaps replication, and no request has a further message. A repair takes two more of its polls. Each manifest grows by about 150 bytes a branch, for at most 32.
 
 A repaired cluster refuses a time with stray nanoseconds once in 50 for each repair.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| Holder | Holds history from | Until |
+|---|---|---|
+| A running full or fingerprint | Its timestamp | It ends |
+| A running incremental, or full with history | The start of its window | It ends |
+| A complete backup | Its timestamp | It has been complete for one retention, as that is set now |
+| A schedule with incrementals | The end of what can be restored without a gap | A backup saves it, or it has been held for `history.max-hold`, as that is set now |
+| A restore or an import that takes over a quarter of the retention, for the change feeds that wait at its keys | What was retained then | About one retention after its end or after `history.max-hold`, or a disk is nearly full. The job goes on |
+| A dropped schedule | What it held | One retention has passed, or a disk is nearly full |
+
+A job that holds history, other than a standby, fails and lets go once it is older than `history.max-hold`. A job also fails if it holds history that is older than the
+retention while any node's disk is nearly full. A backup `--with-history` always holds such history. So does an incremental that you
+start by hand, until it has found where its window starts.
+An incremental gets ten minutes from its start to save that history, while the cluster has at least three nodes and only one is nearly full or down.
+
+A schedule also lets go of history past the retention while a disk is nearly full. Unless it is paused, it first runs an extra incremental
+to save that history, and it does the same shortly before `history.max-hold` ends. Its incrementals get 30 s even if several disks are nearly full,
+as long as all still take writes. If it loses unsaved history, `status`
+names the gap until 25 hours after the full that ends it.

@@ -83,3 +83,33 @@ The limits came to 99%, and the test of the sum saw none of the three. They are 
 The store keeps its share, since its index pages decide how many reads a cold get takes. The cuts were reasoned, not measured one by
 one. A heap of 1 GiB now admits 7 `SET`s of 4 MiB at once where it admitted 10. Three tests that count such things got heaps that give
 them their old budgets.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| Budget | Share of the heap | When it is full |
+|---|--:|---|
+| `store`: caches and memtables | 31% | Less is cached |
+| `log`: recent entries | 4% | They are read from disk |
+| `requests` to the node's ranges | 7% | Refused. Reads, small writes and large requests each have a part, and the connections that hold most are refused first. The outcomes of transactions may take 1% more |
+| `commands` of the Redis protocol | 8% | Slowed or refused |
+| `replies`, and rows of reads that wait for other ranges | 4% | Large ones are refused |
+| `conditions`: values fetched for conditional writes | 1% | Fewer are fetched at once |
+| `receipts`, which answer retried writes | 4% | Those of the least busy ranges move to the store, and are read back when a write needs them |
+| `transactions`: keys and values that unfinished ones hold | 2% | The node's ranges prepare no more |
+| `calls` of operators and nodes | 1% | Refused |
+| `uploads` of backups | 10%. Up to 6% of files lie outside the heap instead | Exports wait. From 6% on, each job fills only one file at a time |
+| `restores`, and their `cargo` from other nodes | 6% and 2%. Files in transit take up to 6% outside the heap | The restore waits |
+| `undoing` of restores that failed or were cancelled | 1% | The undoing waits |
+| `feeds`: pages of change feeds | 1% | Consumers wait |
+| `copies` of replicas | 3% | The copy waits |
+| `socket_input` and `socket_output` | 5% and 15%, outside the heap | Large requests and replies are refused |
+
+The budgets on the heap add up to 85%. The rest is for the replicas' own state, and for the garbage collector to work in.
+
+One request may name 512 keys for each MiB of heap, and its size may be a 24th of the heap's. With 1 GiB, that is 524,288 keys. A larger request gets `TOOLARGE`. From 2 GiB on, every request within the protocol's limits fits. Give all nodes the same heap, since followers apply whatever their leader accepts.
+
+The limit on open files is divided too: half for the store, a fifth for Redis clients, a tenth for native clients and 3% for HTTP. Each kind of client also gets at most 16 connections for each MiB of heap. Further ones are refused, but other nodes and the `admin` role always get in. Connections that have not yet said who they are give way to newer ones.
+
+A node that runs out of heap all the same writes `hs_err_pidN.log` in its working directory and exits with status 1, so systemd restarts it.

@@ -204,3 +204,76 @@ Without the pin, its third day would have had 16 MB more than its second, and fa
 It was to become the default once `--merge --continuous` passed every time. One more run, on four cores of a machine with a load of about 100, **failed** before its
 restores: only one of its two merges lost its worker. The worker began the first merge 35 s after its moment, and the collection had 35, 66 and 131 MB. We did not trace it, and changed nothing.
 An idle schedule that merges also makes [162 requests a minute](idle-rounds.md), where 60 are wanted.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| If a worker | Then |
+|---|---|
+| Is killed or cut off | After about 8 s the other workers, or else the nodes, go on from its last finished slices |
+| Reports, but all its tasks fail | It gets none for a minute, and `status` gives its error |
+| Sees the collection's key change | It takes the new key from the path that the nodes use, or from its own `--key-file`. Until one of them has that key, it prints a warning and does nothing |
+
+### The proof
+
+The cluster's audit already hashes every span of keys on all its replicas, to compare them. A schedule with `--merge` takes each hash
+that a majority agrees on, and compares it with what the collection would restore for the same span and timestamp. The nodes read no
+more from their disks for that. A *pass* compares every key once, and proves the full that was the newest when it began.
+
+- If a hash differs, the schedule exports a full at once. `status` and the metadata leader's log name the first key that is wrong.
+  The warning stays for 25 hours after that full. The moments before it are not mended.
+- `status`, `schedule list` and a metric give the age of the oldest unproved span. Every key has been exported or
+  compared since then. At 35 days the schedule exports a full.
+- A pass takes about the bytes that a node leads, divided by `replication.check-rate`. The age rises to twice that, since it counts from the start
+  of the last complete pass. The next pass begins at once if there is a new full, and otherwise five minutes after the last began, or an hour if nothing has been written.
+- A pass whose full was exported, or is proved already, starts again when a merge ends, since pruning waits only for that.
+- A pass gets that rate also beside traffic, up to 8 MiB a second. Above that, it gives way to requests.
+
+| Keys and values | Nodes | `replication.check-rate` | A pass takes |
+|--:|--:|--:|--:|
+| 100 GB | 3 | `256KiB`, the default | 1.6 days |
+| 40 TB | 60 | `256KiB` | 31 days, so a full is exported every 35 |
+| 40 TB | 60 | `1200KiB` | A week |
+
+A pass sees only what is still live. The merge itself covers the overwritten versions: it compares each part of its inputs with the
+checksum that two replicas agreed on during the export, and fails if one differs. An error of the merge itself is found before its inputs go. A pass waits for the keys of a running restore.
+
+| If | Then |
+|---|---|
+| The command is killed | Repeat it. It keeps the *slices* that were done: up to 256 MiB each, or 1/16,384 of a chain above 4 TiB. Without `--as-of` it finishes the interrupted merge, at that merge's moment, unless the cluster has exported a newer full |
+| An input is damaged | It fails and, unless it is a `--part`, holds nothing any more. Mend the file and repeat it with its moment as `--as-of`, or export a full and merge a later moment |
+| The store fails | It tries again, and gives up after 30 s without progress |
+| Nobody goes on with a merge | Its inputs are held for a day. After that, the next merge or scheduled backup deletes its files. `backup delete --without-manifest --id ID` does so at once |
+| Rounds are folded, or old backups pruned | The merge goes on |
+| The key is changed | A running merge may complete with the old key. One that is started with the new key begins anew |
+| Another cluster takes the collection over, or the owner exports a full between the merge's base and its moment | The merge fails, and is never listed |
+| The collection has no log, or the chain may lack keys | The merge is refused. So no release that knows nothing of merges ever prunes beside one |
+
+| Command | With an unproved merged full |
+|---|---|
+| `restore` | Uses it like any full |
+| `backup list` | Marks it `awaits_proof`. For an encrypted collection, give `--key-file`, or every merged full is marked |
+| `backup verify` | Fails if it differs from its inputs, but never counts it as proved by them |
+| A schedule's `--keep` | Keeps the last exported or proved full, and every incremental since. It deletes the merged fulls that no kept moment starts from, except one that is being proved, once it has read back the chain that runs past them |
+| `backup delete` | Deletes the inputs, if the merged full equals them |
+
+### Speed
+
+These figures are of a build between 0.6.0 and 0.7.0.
+
+```console
+$ bench/merged-fulls --steps merge --nodes 1 --keys 2430000 --value-bytes 4096 --incrementals 6 --merge-cores 20-27 --repeats 2
+```
+
+Ten GB merged in 9.0 and 10.6 s on eight cores of a busy machine, at 4.6 and 4.9 CPU-seconds a GB, with 1,251 MiB resident at most. The
+collection was an unencrypted directory. Smaller values have not been measured.
+
+`bench/merged-fulls --steps serving` measures the serving nodes. This is one turn of 20 s each, with 280 MB and 20,000 payments operations a second, on nodes
+of three cores of a busy machine. The differences are within its noise.
+
+| | Cores a node | Write p99, ms |
+|---|--:|--:|
+| No backup | 1.18 | 6.0 |
+| Continuous backup | 1.22 | 6.4 |
+| The same, while a worker merges a full every 20 s | 1.18 | 4.3 |

@@ -63,3 +63,40 @@ forms a cluster by a plain `init`, and each half is exactly that. It is also how
 The same holds for IP addresses in two private networks. So it is an assumption in the guarantees, as is a true number.
 
 `init` also calls each founder at the address that it advertises. A bare IPv6 address was only one way to found a cluster whose nodes cannot call each other.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+Nodes and commands turn the JVM's DNS cache off. The Java client leaves the application's settings alone, and gets past the cache by asking in
+another mix of capitals. It sees a change within a second if the name has five letters or more, and within 8 s if it has two. For such short names,
+set the security property `networkaddress.cache.ttl` to 0. Do so too on Alpine Linux if `/etc/hosts` overrides a name that DNS also knows, since its C library minds the case in that file.
+
+DNS may show each node only some of a name's records, and groups that do not see each other could each form a cluster. So `--nodes` must say how many nodes you have started.
+`init` refuses, and says why, until exactly that many answer, and every address behind the name does, or all of those of IPv4 or of IPv6.
+It then forms one cluster, even if it runs on every node. Once there is a cluster, the number is ignored, and more nodes can join.
+
+| The `--join` list | `--nodes` |
+|---|---|
+| The entry that sorts first is an IP address or a node's advertised address. Only that node ever forms a cluster | Not needed |
+| Several names, each of which leads to one node | Not needed |
+| Any other | Needed |
+
+To form a cluster without waiting for all nodes, add one node's advertised name so that it sorts first, as in `--join db-0.db:7400,db:7400`.
+
+Without `--nodes`, the first entry must lead to the same node from every machine, so it cannot be a load balancer's IP address.
+
+With any list, `init` is refused while a founder cannot be called at the address that it advertises.
+
+### Nodes that change their addresses
+
+A node may come back at another IP address, behind the same `--advertise` name or with a new `--advertise`. All nodes may do so at once, if `--join` leads to their new addresses.
+
+In a rolling restart, stop the next node once the last one's `/readyz` answers 200. After a restart it does so only when every peer that runs has reached the node,
+and its replicas have caught up. It waits ten seconds for a peer that does not answer. A node whose disk is too full to catch up answers 503, and says so, until you give it room.
+
+Also wait for as long as your Java clients' name server keeps a record. A node cannot know that they still have its old address.
+The manifest for Kubernetes does both.
+
+If a copy of a node's disk runs beside the original, the two never both vote or lead. The peers let the copy in only after their promises to the original have lapsed,
+and a node that holds no promise is not ready. The original sets its data aside as soon as it can call one of them.

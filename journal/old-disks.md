@@ -86,3 +86,28 @@ The extra fsync at a peer's first frame moved the simulated timing by a fraction
 a redirect, which clients retry. `MergeFailoverTest` took "holds a lease" just before the freeze for "serves again"; it
 now requires a completed write within the same 2 s. `CollectionTest` read while the replica applied its own promotion; it
 now keeps checking until that replica has applied it.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+A node deletes that folder itself only if the rebuilt replicas fit neither beside it nor on another node, and every range has a sound
+majority without it. A node never deletes a folder whose identity is damaged or from another cluster. Move such a folder to another disk.
+
+| Event | What happens |
+|---|---|
+| A disk is empty | The node joins under a new id |
+| The log, its newest file or the store is missing, or the identity is damaged. Or the log has lost its end, and the copy of it in `data/log/synced-to` does not make up for that | The node moves its data to `set-aside-N` and joins under a new id |
+| A second machine runs on a copy of a node's directory | The second machine serves nothing while the original runs. Once the original is gone, the copy takes its place, unless peers find the copy to be old |
+| A disk is older than peers remember, as after restoring a snapshot | The node moves its data to `set-aside-N` and joins under a new id. A peer may show this only after the node's replicas have caught up. Then `status` warns, and the node serves on until its ranges have majorities without it. Do not reboot its machine or replace its container meanwhile, or those ranges stop until their other nodes return |
+| Anything meets a bad block in `data/store/history` | Only the replicas with keys in that block are damaged. The work goes on from another replica, `status` warns, and the node keeps its id. Each damaged replica is copied again once a majority of its range keeps up without it. One that can apply no more writes is copied sooner if its log grows long or its range has split, and that range pauses meanwhile. If no copy can be made, it stops its range's writes before it fills the disk. A range splits only while a majority applies its writes |
+| A read, a backup, a copy or the background comparison meets damage in the store's other files. Or a restart meets it in the part of the log that the store has flushed, which is usually all but the last minute or two, or in a single sector of the rest, or in its last 2 MB, of which the node keeps a copy | The work goes on from another replica. The node logs it, `status` warns, and the node serves on. Once every range has all its replicas, and at least three, it sets its data aside and joins under a new id. Damaged nodes take turns |
+| A running node meets damage in its log | It exits with status 1. Its restart meets the damage again, and the row above or below applies |
+| A log file is missing, or a restart meets any other damage in the log, such as a bad file header or a file with no readable batch. Or a restart, a flush or a compaction meets damage in the store's other files | The node sets its data aside and joins under a new id. If it was running, it exits with status 1, and does this when restarted, as the systemd unit does at once |
+| The disk refuses to read a file (`EIO`) | The node tries again, and takes a second refusal for damage, as above. If the first refusal stopped the node, the second try comes at its restart. So a volume that was only away costs no data. While the disk refuses writes too, the node exits at each start with the error |
+
+A cluster of one node has no replica to copy from. Reads of a damaged key are refused, until a plain `SET` replaces it.
+A write that reads such a key, as `DEL` and `INCR` do, fails, and so does `restore --replace` over it. One that meets the damage only as it is
+replayed after a crash, or while its range is being copied to a new node, stops that range for good. A range that is known to be damaged is not copied.
+So when `status` warns of damage there, stop the application and form
+a new cluster from backups. That loses the writes since the last backup.

@@ -82,3 +82,40 @@ caused no error, and the slowest request took 79 ms.
 - Two removals, each decided on a stale directory, left a range with two voters. The range's leader now checks the count.
 - A merge that moved both ranges to a fixed set of nodes fought the repair of a dead node for an hour. The right range now
   follows the left one, and a move gives up after 10 s without a node that it needs.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+The metadata leader decides, in this order:
+
+1. **Repairs.** Each range gets `replication.factor` voters, spread over zones, on nodes that are not draining, dead or
+   full. A replica is added before one is removed. The metadata group has five voters from seven nodes on, or with a
+   factor of 5.
+2. **Splits.** By size, or by load where a key divides the requests and the range carries at least an eighth of an
+   average node's load. One hot key or `{tag}` group is never split.
+3. **Merges.** Two neighbours merge when each is under 64 MiB, or an eighth of `range.max-size` if that is set, and has stayed under 50 requests a
+   second. A boundary made by `range split` stays.
+4. **Balance.** Leases and replicas move off hot nodes, and then until the counts are within about 5%. A range that an
+   operator has moved is left alone for ten minutes, or until the metadata leader changes.
+
+Balancing gives a node leases only as it shows that it can serve them:
+
+| A node that applies writes | Its leases |
+|---|---|
+| About as promptly as the others | Grow by half every two seconds. So a node that has just started gets its share over 20 s or more |
+| Over twice as slowly, and takes over 25 ms | Do not grow |
+| Over three times as slowly, and takes over 25 ms | Shrink, to half of its share at the least. It earns them back over some minutes |
+
+Every move obeys two rules:
+
+- **A range keeps its spread over zones.** It gives up a zone only if its replica there is on a draining, dead or full node,
+  and the zone has no other node with room. If the zone has another node that is merely away, a drain waits for that node.
+- **A node that is away keeps its replicas** until `replication.dead-after` has passed. Away means down, stopping, out of
+  step, cut off from a peer or not yet heard from. There is one exception: if a range has two replicas in one zone and none in
+  another, one of the two may move.
+
+So with zones a, b and c, a restart of zone c's only node moves nothing. `range merge` and `range move-lease` do what
+they are asked even if that costs a zone, and placement then repairs it.
+
+Each node shares its ranges with only a few peers, however large the cluster is.

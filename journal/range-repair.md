@@ -100,3 +100,56 @@ Two seeds failed on a build from just before the landing, and both causes are fi
 and [2058](bugs/waiting-writes-keep-out-the-outcome-that-they-wait-for.md). [The planted bugs](planted-bugs.md#repairs-and-transactions) show what seeds still miss.
 
 The drill with seven nodes and 5 GB is among [the figures of the release](release-figures.md#recovery).
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+It is safe to start a node that has been away. It keeps its old keys until a newer copy of them begins to arrive, or until most nodes of their
+range have been heard from since its return. The repair uses those *remnants* like any surviving replica.
+
+A job that only other ranges remember is listed with every span in whose window it completed, since its own keys are unknown.
+One that only the newest backup saw running is listed as job 0. Of one that nothing saw, all rows lie inside the windows, and the `notes` say
+from when jobs are unknown.
+
+That replica may have missed some of a restore or an import. The repair then goes by what the ranges and the backups show:
+
+| The replica missed | The repair |
+|---|---|
+| The job's end, and some range has seen it | Ends the job as `complete` or `failed`. Its counts are lost |
+| The job's end, and only the backups show it | Ends it as `unknown`. Its keys stay as it left them, so check them |
+| The job's end, and nothing shows it yet | Asks you to cancel the job. If a survivor's log then shows that it had opened its keys, it ends as `unknown`, and backups go on from a new full |
+| All but the job's creation, and no range shows it | Ends it as `unknown` without running it, since it may have been cancelled or have completed. Check its keys, and start it again if you need it |
+| The job's start, or a standby's promotion | Opens its keys as they are, and lists it unless some range has seen it fail, or complete outside the windows. The job is `unknown`, or is not on record. Backups go on from a new full |
+| The end of `init --restore` | Goes on if some range has opened, or if `--from` names a backup that this cluster took. Otherwise it is refused until that job is cancelled, and the cluster stays closed. Check the settings and schedules afterwards. `declare-successor` needs the job to be `complete` |
+
+If no replica of the group is left, it starts again with the nodes, settings and ranges that the remaining nodes know. Jobs and schedules are lost. Give the
+repair `--from` or `--without-backup`, and create the schedules again afterwards.
+
+### Backups and standbys
+
+By default the repair reads the schedules' collections, and uses the one with the newest backup. The cluster then has everything that
+this collection has. So its chain and its standbys go on, with no new full and no gap.
+
+| Case | What happens |
+|---|---|
+| Before the repair | Backups wait, and their schedules hold the history for up to `history.max-hold`. A prefix that lies in healthy ranges can be restored |
+| The backups were taken by hand | Name their collection with `--from URI`, and its key with `--key-file` |
+| A schedule's collection cannot be read | The repair is refused. Mend that, or pass `--without-backup`, or `--from` with another collection. The schedules then go on from a new full, and standbys compare their keys with it |
+| A backup job was running, as of a time inside a window | It fails, and the plan says so. A schedule's next run makes up for it |
+| Another collection has a backup as of a time inside a window, or may have had one | That may hold lost writes, so the chain ends. This holds for every unread collection if the metadata group was rebuilt, or any backup ran inside a window. Take a full. A new schedule there does so by itself, and standbys compare their keys with that full. The older backup still restores those writes |
+| A standby has applied a backup with lost writes, which has since been deleted | The next backup tells it of the window, and it compares all its keys with the newest chain |
+| A full `--with-history` after the repair | Its history starts after the last window |
+| A restore was writing some of the lost keys | The repair is refused until you cancel that job. Restore again afterwards. This includes a standby that lost a majority. If `init --restore` began it, run that again |
+| A restore or import ended while the survivor was away | If it was cancelled or failed, its rows stay undone: the span comes from the backups alone if they are newer, or if the job began before the retained history. If it completed inside the window, the report names it |
+
+### Limits
+
+- A survivor is first read from end to end if another could take its place, or if its node is the last and backups are at hand. Otherwise damage shows when it is copied, and the report then has its span twice. A last node makes no copy. If `status` later shows damage there, repeat the repair with `--from`. The keys around the damage then go back to the backups, and `--dry-run` names them.
+- A span that comes from the backups alone gets the state that a restore would give it. Older backups add history only if they lead to that same state.
+- If a repair ends history that an unfinished `restore --replace` needs, backups wait until that job is complete or cancelled.
+- A damaged survivor, one known to differ from its fellows, or one that an online restore has yet to fill is not used. No other replica is left to confirm a survivor's last writes.
+- A span that takes writes from a backup opens no sooner than 30 s after the newest of them, so that no client's retry is applied twice.
+- What an interrupted repair had loaded onto a survivor is taken out again. That is impossible once the survivor's last write is older than the retained history. The span then comes from the backups alone, and `--without-backup` is refused.
+- A survivor that is older than the retained history replays its log in memory. If that needs over a sixteenth of the heap, the repair is refused until its node has a larger one.
+- With neither a survivor nor a backup, the repair is refused. `--accept-empty` makes those keys absent.

@@ -73,3 +73,41 @@ start, so we removed it. Such a directory that comes straight from 0.1.0 may be 
 
 At first all three survived 400 seeds. The plot's pauses were mostly too short for a lockout, and it often chose two nodes that shared no range. And when its
 partition healed, the frames that had been held up arrived and gave the old disk away. It now breaks the connections too.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| Case | Takes |
+|---|---|
+| Every other voter of its range is up | Under a second |
+| The missing voters had been down for three seconds before the reboot, and the node's *witnesses* have kept running since | Under a second |
+| The range has a majority without it, as with five replicas | Under three seconds |
+
+A node's witnesses are the peers that it still hears from, outside its own zone. They must span two zones. If they do not, the
+peers in its own zone are witnesses too, and all of them together must span two. So the second case needs at least four nodes. For example,
+take one node in each of zones a, b, c and d. Node a is down when b reboots, and c and d vouch for b.
+
+If none of the three cases holds, a missing node may have the only copy of an acknowledged write, and the range waits. That happens when all machines
+lose power and not all return, or when one of three nodes is down and another reboots. After four seconds `status` and the
+node's log name the missing node, `/readyz` answers 503, and `StillframeWaitingForPeer` fires.
+
+| The missing node | What ends the wait |
+|---|---|
+| Will be back | Start it |
+| Is gone for good | Run `stillframe node lost ID` and, once `status` shows it as down, `node remove ID`. Starting a node with an empty directory at its address also works |
+
+`node lost` needs no metadata leader and no restart, and is refused if the node answers.
+
+- The command tells every node that it can reach, and exits with 1 if it missed any.
+- It loses no write, unless the disk of a waiting node really was rolled back.
+- A node forgets what you told it when it restarts, or hears from the lost node. `node start --lost-node ID` tells it at a start.
+  A range may need all its voters to know, so `status` can ask for the command again after a restart.
+- If the waiting node's directory is a copy, or is known to have been rolled back, an empty node at the old address does not end the wait. You must name the node as lost.
+
+The only node of a cluster has no peer to ask, and its disk could be a snapshot from before the cluster grew. With `--single-node`, it
+serves three seconds after a reboot. Without that option, it waits until a member of its cluster answers at an address on its `--join`
+list, or until all other nodes on the list answer. If the list names no other node, it never serves. Take `--single-node` out of every start script and machine image when the cluster grows.
+
+When a node returns, each peer lets it back in only after telling one of its own witnesses. So if those two are cut off from all other
+nodes, they do not serve together. Witnesses span two zones, so the loss of one zone never keeps a node out.

@@ -47,3 +47,14 @@ the collection's owner must descend from this cluster, by a fork that is no earl
 
 `bench/drill local --nodes 1 --keys 100000 --rate 1000`, once, on three busy cores: the restarted source was closed 10.4 s after its process was started, the command saved 369 versions in 2.3 s, and the
 cluster followed within 5.7 s. Nothing larger than 56 MB has been rejoined, so that the time does not grow with the data is only reasoned. A test shows that no file of the full is read.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| If | Then |
+|---|---|
+| The command is cut off | Nothing has been dropped. Repeat it |
+| You change your mind before step 3 | `job cancel` leaves the keys as they were, and `reopen` serves them |
+| The fork is older than `history.retention`, or `range repair` has run since | The command and then the job compare every key with the collection. Of the writes that are no longer in the history, the file has each key's last. Such a delete has the time at which the history starts |
+| Neither its history nor its backups have the fork's state | The file lacks the old deletes of keys that the successor has written since |

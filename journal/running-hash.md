@@ -63,3 +63,16 @@ That looked like a wrong answer, but it was the seed. Over 40 seeds, 30 of 1,480
 | A leader that differs is not noticed before its follower's data is discarded | In one run of 80 it was. It then served nothing and was not copied, until an operator chose a replica |
 
 The first two set-ups now force their order, and pass 60 seeds with one loop and 60 with several.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+The chosen replica takes over the lead, so a majority of the range's nodes must be running. The command is refused while a trusted replica
+leads. So of two choices at once, one holds. If the chosen node is lost before it has been copied, choose another, even one that was said to differ.
+
+A leader is copied only in a state that another replica has confirmed. If it is the only usable replica, it sends the last such state, and
+the receiver applies the later writes itself. That can fail if the leader has restarted since, or if those writes include a merge or
+a restore. `status` then says that the node `cannot copy` those ranges, and a range that needs the copy for its majority serves nothing.
+Start their other nodes, or run `node lost` for those that are gone. Once no replica is left that could check the leader's last writes, it is copied
+as it is, and logs a warning. To accept those writes sooner:

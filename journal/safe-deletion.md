@@ -107,3 +107,15 @@ incremental that has just completed.
 | Mend the two callers | A fourth deleter would need a fourth rule |
 
 The simulator's `deletion` scenario checks the rule against a search of all chains.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+Before it deletes anything, it reads back the backups that take the named ones' place. For encrypted backups that needs `--key-file`.
+Say that you delete Monday's full and its incrementals, and Tuesday's full stays. No earlier backups lead to Tuesday's any more, so the
+command reads all of it first. If a named backup's moments stay restorable, it reads what they then depend on: the wider
+incremental that covers a round, or the whole earlier chain that runs past a full.
+
+If a running incremental follows a deleted backup, it fails, and is never listed. If a continuous schedule loses its chain, it
+lists no more rounds, and takes a full at once.

@@ -64,3 +64,33 @@ With the fix taken out, 14 of the 15 cases of `TimeAfterOutageTest` fail; the ot
 
 That scenario first wrote through a client from before the cut, and got `UNKNOWN` in seeds 78 and 90. The write had gone into a dead connection, and by
 our reading the client rightly did not repeat it by a clock that was now behind. It now takes a new client.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+Nodes that have lost cluster time begin a new one only when the absent nodes can no longer write by the old one. Any of these shows that:
+
+| Case | Requests go on |
+|---|---|
+| The absent nodes start, or empty nodes start at their addresses | At once |
+| Every range has a leaseholder without them. After a reboot, that may take `node lost` | At once |
+| `range repair` removes them | At once |
+| Only one node is absent, of seven or more | After 10 s. After up to 30 s if the wall clocks show an outage of under 20 s, or one that is on probation |
+| `node lost` names every absent node | About eleven minutes after the reboots |
+| Most of the timeline's members are present, and share ranges | The same |
+
+The last case needs more than a bare majority, since a rebooted node may be a copy whose original keeps time for the absent ones. For example,
+four of five members that all share ranges are enough, and three are not.
+
+The third case has a price. In a cluster of seven or more, a small group that is left alone stops after 8 s if all its ranges need one and the same node, as those of two nodes do.
+
+### The time at a start
+
+When all nodes start, cluster time begins at the latest time that a majority of their wall clocks have reached. If five clocks show
+9:00, 12:00, 12:01, 12:02 and 15:00, that is 12:01. Cluster time never begins before the last write, or any time that a client was shown.
+
+- Until the cluster has had cluster time after the end of an upgrade from 0.7.0 or earlier, a start after a power cut can take 20 s longer. The outage counts towards that.
+- Until a majority of the clocks agree, cluster time moves up as more nodes start.
+- A node that had been silent for `replication.dead-after` before the stop counts only if it starts too.
+- If half or more of the other nodes stay away, and they hold no replicas, the earliest clock among the running nodes counts.

@@ -46,3 +46,23 @@ the collection first. A flag in the job's order would have saved that call, but 
 
 - If half of the clocks or more are slow by just the length of the outage, nothing notices.
 - Nothing is recorded while a node runs 0.6.0, and a command of 0.6.0 makes no check.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| An *unsettled period* | When |
+|---|---|
+| Begins | The cluster starts without a majority of wall clocks that agree, or most of them are over a second off cluster time |
+| Ends | The median of the wall clocks agrees with cluster time, and would agree whatever the clocks of silent nodes show. Nodes that have been silent for `replication.dead-after` do not count |
+
+For example, four nodes lose power at 12:00. Three start at 12:40, one with a slow clock, and cluster time goes on from 12:00.
+At 12:50 the operator removes the fourth and runs `clock accept`, and cluster time jumps. Times of day from 12:00 to 12:50 are then refused for good. The
+refusal gives the last timestamp before the period. To find one inside it, use `get KEY --json` or `backup list`.
+
+- While a period lasts, `status` warns, and every age is refused too. Set the clocks, and start or remove the nodes that are down.
+- Backups carry the periods, so `restore` and `fingerprint URI` refuse the same times without the cluster.
+- A time of day or an age needs the metadata leader. A timestamp does not.
+- A timestamp is refused only if the cluster does not have that state: it is too old or in the future, lies inside a restore or before the one that filled
+  the cluster, or is one that a repair could not bring back.
+- A program that makes a timestamp from its own clock gets no such check.

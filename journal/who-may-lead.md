@@ -89,3 +89,26 @@ more have been. On three real nodes that shared full cores, the only upgraded on
 An upgraded node that clients cannot reach needs an upgraded follower to relay them. `OlderPeers` answers the old detectors' calls, so an old node still gives way for the three faults that it knows, and for no other.
 
 **Cost.** About 30 bytes on each answer to a heartbeat, and a byte or two for each peer. Four `getsockopt` calls a second for each link. One more atomic addition for each frame to a peer. Nothing else is on a request's path.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+| It | When |
+|---|---|
+| Is short of CPU | A waking thread waits 2.5 ms for a core, on average |
+| Keeps falling silent | Its links have stood still for 0.3 s in the last 12, apart from the longest pause |
+| Loses packets | TCP sends over 0.6% of them again. On an idle cluster that takes longer to show |
+| Loses large packets | Probes of 16 KiB are lost, and small ones are not. The probes start once a link has stalled |
+| Is far from most of its peers | Its quickest round trips take 20 ms. See far zones |
+| Cannot be reached by clients | 30% of the Java clients that use it come through another node. Clients of 0.7.1 cannot do that |
+| Has a broken link | One link is cut, or loses large packets. Both ends give their leases away, unless either has lost over a third of its links |
+
+But for a broken link, two thirds of its peers, and at least two, must be three times better off and take leases. So a cluster that is slow all over keeps all
+its leaders. A node that is only twice as badly off as most, with half of such a figure, keeps its leases and is given no more.
+
+Mend what `status` names. The node takes leases again ten seconds after its figures are normal, and each relapse doubles that, up to five minutes.
+Balancing then gives them back in steps.
+
+A Java client that cannot reach a leader goes through one of its followers after about two seconds, with its own rights, until the direct way works again.
+Nodes do the same for their Redis clients, and to reach the metadata leader.

@@ -109,3 +109,29 @@ arithmetic: the script has not been run since the change.
 - A Java client's own line for a hot key. Telling the node would change the wire format.
 - A backup that fills the network, or empties the page cache.
 - The rule for disks is tested only with made-up figures.
+
+## The exact rules in 0.8.0
+
+The manual leaves these details out, since no user acts on them.
+
+Time in which a node had no core or no heap counts as that, even if the request was waiting for a sync or a peer. A wait for a starved follower, or for a
+transaction's other ranges, counts as what those waited for. If no cause explains what clients see, the time goes in the client: in its
+window, its own line for a key, its callbacks or its collector.
+
+`backup_share` is the part of the slowest requests' time that backups caused. That a backup was running counts for nothing. It is the lower of two figures:
+
+1. **What backups took of the thing that was waited for.**
+
+   | Wait | The backups' part of it |
+   |---|---|
+   | For a core | Their threads' share of the CPU that was used on those cores meanwhile. What others usually take counts a quarter. Requests' own CPU counts in proportion to how full they keep the cores |
+   | For the collector | Their share of the node's work |
+   | For a log or a cold read | Their share of that device's bytes, times the part of the time for which it was busy |
+   | Any other | None |
+
+2. **How much slower those requests were than usual.** The usual is the median of the node's last 300 seconds without backup work, among
+   those with between half and twice the requests. If there are under five such seconds, only the first figure counts.
+
+So a backup beside a hot key, a slow disk or a noisy neighbour gets a share near 0. Some harm is not seen, and shows under its own cause: uploads that
+fill a network link, data that exports push out of the page cache, and load on a file system that has no single block device. While a
+backup or schedule exists, the work of restores, imports and feeds on the same threads counts with it.
