@@ -55,3 +55,22 @@ The simulator's `feed` scenario compares each feed with all that the replicas ap
 
 A pass costs a route for each range of its span, and each call looks through all of a node's leases, even when nothing changes. Continuous backup's survey avoids
 the first for a feed of all keys. No feed has run on more than three real nodes.
+
+## The exact rules in 0.8.0
+
+- **A feed hides no lost write.** After `range repair`, a consumer may have writes that the cluster has lost. So a
+  feed that is inside a repaired span's window, or before its `history_from`, gets `TOOOLD` too. So does one that is started after the
+  repair from a timestamp before it, and one that has yet to pass a restore or an import that the repair took from backups.
+  That holds whatever the clocks showed, for cursors and for bare timestamps.
+  A cursor of 0.7.0 does not say which repairs it has met. So it gets `TOOOLD` if any of its keys was ever repaired.
+- **A feed does not go on in another cluster.** One that was restored from backups refuses the former cluster's cursors and timestamps, and gives
+  `TOOOLD` to every feed from before its restore ended. After a restore of a prefix from another cluster, that holds for the feeds that
+  include it, also running ones, unless `--into` renamed it. Only that prefix needs a new scan: feeds of the other keys can start from the last `resolved`.
+- **A consumer that is slow or gone costs the cluster nothing.** Nodes keep no history for it.
+
+Restored and imported keys come as ordinary versions, once their job has opened the keys. Until then the other keys' changes keep
+coming, but `resolved` stands still. In Java, `awaitsRestore` on the page says so. A long job holds history for them, unless a disk is nearly full or it outlasts `history.max-hold`.
+A feed that starts from a time in the middle of a job gets `TOOOLD` once the job is complete. A scan's timestamp is never such a time.
+A standby's keys are closed, so it has no changes to give until it is promoted. Then scan it, and start a feed.
+
+A job that fails or is cancelled shows nothing in a feed, and its keys keep their versions.

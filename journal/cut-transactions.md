@@ -84,3 +84,24 @@ On three real nodes, the three libraries ran guarded counters and transfers for 
 |---|---|--:|--:|
 | 0.7.1 | 65, 1, 69 | 42 | 2,437 |
 | With this design | 0, 0, 0 | 0 | 2,900 |
+
+## The exact rules in 0.8.0
+
+Lettuce, ioredis, iovalkey and node-redis also go on with a transaction whose `WATCH` or `MULTI` was on the broken connection. Any node refuses that, with no setting. It cannot tell
+such a connection from a new program's, so for a minute after a transaction may have been cut, this holds for all new connections with the same library and role or user:
+
+| What may have been cut | The new connection gets |
+|---|---|
+| A `WATCH`, and its node can be asked | Its first `EXEC` also watches those keys. If one has changed, the answer is `UNKNOWN`, or nil if it has watches of its own |
+| A `WATCH`, and its node is gone or has restarted | That answer to its first `EXEC` in any case |
+| A `MULTI` | `UNAVAILABLE` for writes outside a transaction, until it sends `EXEC`, `DISCARD`, `WATCH` or `MULTI`, or for 5 s |
+| Only the last replies | The same refusals, but only if it repeats a write of that transaction |
+
+That `EXEC` writes nothing. It is `UNKNOWN` because the library may have sent it before. Read the keys, and start the transaction again.
+
+- A transaction may have been cut if its connection closes without `QUIT` or is silent for a second, or if its node fails while it has any. So end each `WATCH` with `EXEC`, `DISCARD` or `UNWATCH`.
+- A new connection's first write can wait a second or two while that is found out. It waits for no node if the library makes no transactions.
+- `WATCH` and `MULTI` of these libraries get `UNAVAILABLE` at a node that reaches under a majority of five chosen nodes. At such a node, new connections are in doubt too.
+- Not covered are a library that does not name itself with `CLIENT SETINFO`, and a transaction that goes on over a minute after its break. A machine that vanishes sends no
+  reset, so give the library a socket timeout under a minute. Until an upgrade from 0.7.1 is final,
+  only a connection that returns to the same running node is.

@@ -115,3 +115,14 @@ Eight queues ordered writes by key. The aim was one in the client and one at the
 | `Followers` | It orders by client, not by key. Without it a transaction follows another only by a round trip to its client |
 | `Sequencer` | It orders a Redis connection's reads and scans too. Not tried |
 | `RunLine` | It lets callers of `run` take turns at running their code, and orders no writes. Not tried |
+
+## The hard cases side by side
+
+These are from `bench/transfers --keys 200000`, on three durable nodes. The first two rows had
+three cores a node on [a busy machine](hot-accounts.md#on-real-processes), where uniform transfers reached 26,000 a second. The last had four quiet cores, and [an earlier build](transactions.md#speed).
+
+| Transfers | A second | p99, ms |
+|---|--:|--:|
+| At a skew of 0.99, from three clients with 2,048 in flight | 11,000 | 490 to 520 |
+| In the ledger mix, where a put's p99 is 22 ms | 1,300 | 36 to 42 |
+| With the fee account, at a fixed rate, beside full backups | 25,000 | 119 to 228 |

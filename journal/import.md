@@ -61,3 +61,15 @@ The aim was half a restore's rate. `bench/imports` loads 4 million shuffled rows
 
 So the aim is met only in the better runs. The job takes 1.15 to 1.7 times a restore's, and the rest is the time before it, 3 to 4 s. Sending while
 reading would hide that for a sorted file. It would also close keys, and write rows, for a file whose last line is bad.
+
+## Against a restore
+
+An import takes about twice as long as a restore of the same rows, since it sends nothing until it has checked the whole file.
+These are two runs of `bench/imports --keys 4000000` on a busy machine: 1.1 GB of keys and values, into three new nodes of four cores. The command
+shared their cores and their disk.
+
+| Command | MB/s | Share of the restore's rate | The command's CPU-seconds a GB |
+|---|--:|--:|--:|
+| `restore` | 249, 316 | | 1 |
+| `import` of shuffled JSON lines | 138, 156 | 55%, 49% | 27, 22 |
+| `import` of shuffled CSV | 132, 124 | 53%, 39% | 23, 23 |

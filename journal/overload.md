@@ -154,3 +154,24 @@ These are all our runs of `python3 -m faults local --seconds 70 --faults overloa
 Release 0.6.0 was not run, since it has no transactions. Where one transaction alone takes over about 5 s, a timeout is still possible.
 
 **A gap in the test.** In all five runs the flood's six Java clients sent nothing: their JVM had not started by the time the Redis flood ended. The checker does not notice that.
+
+## The client's windows in 0.8.0
+
+A client limits the requests that it has in flight to each node. This *window* is about what the node answers in half a second, plus
+256 requests. The 256 become 32 once the node has been behind for a while, and the window shrinks after a refusal.
+
+Reads, writes and requests over 16 KiB have separate windows, so no kind waits behind another. A large request counts once for each 16 KiB.
+Requests that do not fit wait in the client, oldest first. A range with fewer than 16 requests in flight does not wait for another range's backlog.
+
+| Situation | Result |
+|---|---|
+| A burst, a failover, a large batch sent at once, or an outage's backlog that is shrinking | Requests wait |
+| A request has waited for a tenth of the timeout (2 s), and its node is refusing, or is behind while new requests keep coming | It fails with `OVERLOADED`. Until the overload ends, other requests of that kind to that node fail after only 250 ms of waiting |
+| A request has waited half a second longer than that without being refused | It is never refused, and is tried until the timeout |
+
+So with the default timeout a refusal comes within 2.5 s. A longer timeout rides out a longer burst, and a shorter one refuses sooner and recovers sooner.
+
+A client's transactions that have a key in common take turns, so they can pile up even on idle nodes. A turn lasts about as long as a put if
+that key is their anchor, and otherwise for the whole transaction. They and the writes behind
+them are refused after 2 s too, if new ones keep coming and the backlog would take over half of the timeout. The client needs three
+slow answers to tell that from a failover. A write that is past its 2.5 s by then is refused late, from half of the timeout on.

@@ -73,3 +73,21 @@ the node went on serving.
 Replies were recorded from Valkey 9.1.0, and are replayed as a test. One difference is on purpose: after `MULTI`, Redis
 finds a bad option only in `EXEC`, and runs the other commands. Here it aborts the transaction. Otherwise a
 `SET ... EX`, which is not supported, would apply the rest of a payment without it.
+
+## When a connection ends
+
+If a connection ends before a write is answered, treat the write as `UNKNOWN`:
+
+| Event | What the node does |
+|---|---|
+| The connection breaks | It starts none of the remaining commands. A write that may have reached a leader can still land for up to 20 s |
+| The client closes only its sending half | It runs and answers all the commands. A write's 20 s then count from the last sign that the client takes its replies. So a write that is queued behind a 20 s command gets `UNAVAILABLE` |
+| The client calls a plain `close` | The same, until a reply is refused. Before that, the node cannot tell this from a half close |
+| The node was frozen, and reads the write only afterwards | It counts the 20 s from the start of the freeze, or from the connection's TLS handshake if that came later |
+| The network or a proxy holds up both the write and the close | It applies the write whenever that arrives, unless the write has a `DEADLINE` |
+
+A client that gives up on a write should close with a reset (`SO_LINGER` 0). That drops what its own machine has not sent yet.
+Use `DEADLINE` where a late write would do harm.
+
+A node that is stopped gracefully gives each connection 5 s to end a transaction that it has begun with `WATCH` or `MULTI`. A crash or a cut gives it none.
+Pipelined commands that still wait for their turn 3 s later get `UNAVAILABLE`, and those that are running get another 3 s to be answered.

@@ -116,3 +116,43 @@ The aim is under 3%. Runs on the same busy machine show no cost, but are far too
 ## Expiry
 
 [Keys that expire](expiry.md#a-vote-is-older-than-its-commit) says how votes allow for deadlines.
+
+## The commit in 0.8.0, question by question
+
+| Question | Answer |
+|---|---|
+| What does a read do at a held key? | Each hold has a *floor*, above which its transaction must commit. The read waits until the hold has ended, or its floor has passed the read's time |
+| And an export? | A replica is sealed only up to its lowest floor. The export waits for that, holding nothing, so it neither delays nor aborts a transaction |
+| What if no outcome comes? | The range asks the anchor's leader: after 40 ms if something waits there, and otherwise after 500 ms. The answer is committed, aborted, or a higher floor |
+| How does a new leader know the outcome? | A decision is kept until every range has heard it, and only the leader that began a try may decide it. So a try without a decision is aborted |
+| In what order do shared increments get their sums? | In the order of their timestamps, no two of which are equal on one key. A committed one is written once no undecided one has a lower floor |
+| What about deadlocks? | The first try prepares all ranges at once, and waits only 10 ms for a key if it holds others. A transfer then begins with the account that kept it waiting, holding nothing else. After eight such tries, or at once for other transactions, tries take their ranges in key order and wait their turn. One that holds eight ranges goes on with several at once |
+| Where do transactions wait? | A Redis gateway, like a coordinator, sends on only two at a time that must hold the same key alone. The rest wait there, oldest first, and take no room from writes of other keys. They pass one that is stuck for 4 s. Those that share a busy key wait apart from other writes too |
+| How does a Java client's order hold? | Up to 40 writes of the anchor's group are in flight together, and each names the one before it. They prepare side by side, and propose their decisions in turn. One that is kept waiting lets go of its keys. For other keys the client waits for the answer |
+| How is a scan of `run` checked? | Before the prepares, each range of the span logs a hold that keeps other writes out, and is then searched for versions since the scan. After a conflict, such a transaction pauses at random |
+| How does a retry get the same answer? | The anchor's range has a receipt with T. The results follow from the keys' versions just before T |
+
+Holds follow their keys, and decisions their anchors, through splits, merges and copies. Backups contain neither.
+The code is in `range.txn` and `range.hold`, and [the journal](transactions.md) has the reasons.
+
+A debit shares its key only if the balance covers it whichever of the pending debits commit. If a balance of 100 has a pending debit of 60,
+a debit of 40 goes ahead, one of 101 is turned down, and one of 50 waits for the outcome of the first. Credits pass a debit that waits,
+and may make room for it. If they do not, they are held back for a few rounds, so that it can be turned down.
+
+Callers that share a client take turns once one has had to run again. A commit waits for one more run of each earlier caller that it would make lose again.
+Code that hangs is passed after 2 s and twice the time of its last run.
+
+No key is held while the code runs. Each key read with `get` or `multiGet` counts towards the write's limit, and
+it may scan 256 separate spans. At the commit, writes to those spans wait a few milliseconds for each range that they cover.
+
+| Case | Result |
+|---|---|
+| Keys of several `{tag}` groups, and over 4,096 conditions and steps or 4 MiB | `TOOLARGE`, and nothing is written. Each key counts 16 bytes extra |
+| Unfinished transactions take over 2% of a node's heap | Its ranges prepare no more until some end. The client retries, or reports `OVERLOADED`. Each key counts 512 bytes extra, and an `EXPIRE` or `APPEND` its whole value |
+| One transaction alone would hold more than that on a node, and over 24 MiB | `TOOLARGE`, and nothing is written |
+| The client dies | The transaction ends without it |
+| The anchor's leader dies | The transaction's keys are free soon after the range has a new leader. The client retries, and the write is applied once |
+| Another of its ranges is down | The write gets `UNAVAILABLE` at its timeout. It holds its other keys for the first 4 s. Even then, reads and increments pass it after some 60 ms, and exports within a second |
+| The anchor's range loses its majority in mid-transaction | The keys that it has prepared elsewhere cannot be read, written or backed up until that range is back or repaired. Other keys of their ranges are served as usual, and so are change feeds of those |
+| A retry comes after `history.retention` has passed | The write is applied once. If it returns values, such as sums, its answer is `UNKNOWN` |
+| Some of its keys are being restored | `RESTORING` in Java and `UNAVAILABLE` in Redis. A restore waits for the transactions that hold its keys |
