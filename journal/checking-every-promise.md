@@ -423,3 +423,12 @@ repeated. The test's own `export.rate` of 1 MiB a second is the likely cause, an
 median, and all of it at times. Five times the traffic needs a higher `--export-rate`.
 
 A cluster of three was also upgraded by hand, by the manual. That found [a fault with the old command line](bugs/old-command-line-cannot-list-jobs.md).
+
+## How far 0.5.0 kept the times
+
+| Limit | Kept | Missed |
+|---|---|---|
+| While exports run, write p99 is under 50 ms | With data that fits in memory, on cores of its own, at up to half of the peak load | At 80% of the peak (51 ms). With data ten times memory, on shared virtual machines ([43 to 313 ms](measurements.md#real-size-on-separate-machines-as-published-for-050)), and on 60 of them (217 ms). Under light load on such machines, in 1 window of 100 |
+| While exports run, a split finishes within 2 s | On 60 nodes with over 460 exports queued on each (0.14 s) | On 1,020 nodes beside four backups (2.4 s). In 5 of the fault test's 223 splits (2.5 s at worst, with the command's start) |
+| Writes resume within 2 s of a kill, freeze or cut | In the fault test (1.2 s), and for one of 60 loaded nodes (1.8 s) | When a zone of those 60 froze (0.7.0's figure) |
+| A graceful restart stalls no write for over 100 ms | On one idle machine (83 ms) | On virtual machines, in 3 of 5 (150 ms) |

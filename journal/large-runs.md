@@ -154,3 +154,26 @@ The examples all lay in the unfinished part, and later runs and backups found ev
 | 60 starved processes on one machine, `87eae7e`, 14,000 ranges | Exact backups and restore. 67,988 timeouts, and the metadata group changed leader about 25 times |
 | 1,000 simulated nodes, `87eae7e` | An exact backup while 50 died. The slowest write took 1.05 s, and 4.2 s with the metadata group down |
 | 4,000 replicas a node, on a busy machine | Busiest idle node 6.2 to 8.9% of a core, stalls of 1.3 to 2.4 s, restarts of 4.6 to 10.5 s |
+
+## All large runs side by side, up to 0.8.0
+
+Each cluster below ran once, and gave no wrong answer. Traffic was the payments mix.
+
+| Cluster | Version | Result |
+|---|---|---|
+| 60 virtual machines of 6 cores, 14,000 ranges, 100 GB, 1,150,000 operations a second | 0.7.0 | No failed request through a full backup and a frozen zone, in a run of two minutes |
+| Its write p99 | 0.7.0 | **299 ms in the worst five seconds** of a full at 31 MB/s a node, and 295 ms with no backup, against a promise of 50. A program that only sends and fsyncs had 189 ms before and 299 ms after, so these machines cannot show whether the promise holds |
+| Its longest stall when a zone freezes for 10 s | 0.7.0 | **3.8 s**, against a promise of 2. Write p99 reached 1.5 s. The metadata leader was in another zone |
+| The same as traffic starts, with no fault | 0.7.0 | **4.2 s.** The cause is not known |
+| A restore of 20 GB into 3, 6 and 12 such machines | 0.7.0 | 56, 34 and 19 s, each with the source's fingerprint. That is **122, 99 and 87 MB/s a node**, against a target of 800. The network is the likely limit |
+| 60 such machines with 200 GB, and the same ranges and traffic | 0.5.0 | No failed request through two full backups and two incrementals |
+| Its slowest split, with over 460 exports queued on each node | 0.5.0 | 0.14 s |
+| Its longest stall when a node is killed | 0.5.0 | 1.8 s, and no failed request |
+| The same when a zone freezes for 10 s | 0.5.0 | **15 s**, and 117,000 requests refused as overloaded. Version 0.7.0 has not run there with 200 GB |
+| 1,020 nodes on those machines, 100,000 ranges, 100,000 operations a second | 0.5.0 | A backup of 2.8 GB was read back, and is exact |
+| The same beside four throttled jobs | 0.5.0 | **The metadata leader fell behind.** Four splits took up to 2.4 s, commands up to minutes, and 149 nodes were for a time not shown as live. Two of 27 million requests timed out |
+| [50,000 replicas a node](many-replicas.md#figures), on three nodes that share 12 cores, at 10,000 operations a second, twice | 0.8.0 | A zone's loss failed no request, and the slowest took 2.7 and **3.5 s**. Write p99 beside a full was **91** and 41 ms. Continuous backup lagged by about 2 to 5 s |
+| 4,000 replicas a node (`bench/dense`) | 0.3.0 | Idle at 5% of a core, failover in 1.3 s, restart in 3.5 s |
+
+All of those figures are of real nodes. The virtual machines share their hosts, their processors differ, and their network is a tunnel that takes over a core of each.
+The journal has the machines and each step, for [0.7.0](separate-machines.md) and for [0.5.0](large-runs.md#the-run-of-050).

@@ -131,3 +131,24 @@ id 4 s later.
   range, removing a second boundary. Found by reading, while resolving a conflict.
 - A change that spaced reports out compared the monotonic clock with a field that started at 0. On simulated machines
   whose clock is negative, nodes never reported. The simulated cluster tests caught it before it landed.
+
+## The figures of 0.7.0 side by side
+
+Each figure is one run of version 0.7.0, on 12 cores of a busy machine unless stated. `bench/metadata` has five real nodes and 995 **stand-ins**, which report
+over real connections but hold no data. They split at once and refuse every move, so balancing never rests.
+
+| Nodes | What | Result |
+|---|---|---|
+| Stand-ins, 100,000 ranges | The first split after the metadata leader is killed | 3.1 s, and no range was called unavailable |
+| The same | `status` | 65 ms at the median, and 305 ms at most |
+| The same | A split | 168 ms at the median, and 386 ms at most |
+| The same | The leader's process, in its first minute | 1.7 cores |
+| The same, on six shared cores (`bench/metadata backups`) | Four fulls, until every node has its shares | 14 s. Splits then took up to 0.6 s |
+| The same | Their checkpoints in the metadata log | 27 MB in the first 34 s |
+| The same | The lag of continuous backup, if every range changes | 10 to 23 s |
+| Stand-ins, 1,000,000 ranges, on six cores of an overloaded machine | The first split after the leader is killed | 9.9 s, and no range was called unavailable |
+| The same | `status`; a split | 106 ms at the median and 245 ms at most; 141 and 474 ms |
+| The same | The leader's process | 1.05 cores, and 0.84 without balancing |
+| Three real nodes, 20,000 replicas each | From one node's restart until all ranges are whole, without traffic | 8 s |
+
+Every voter of the metadata group keeps the directory of ranges in its heap. By an estimate, that takes 1 KB for each range.

@@ -290,3 +290,128 @@ These are judged only with `--timed`, which CI never uses.
 | Health checks, the console, and the command line's conventions | `EndpointsTest`, `ConsoleTest`, `CommandsTest`, `LauncherTest` |
 | The log survives a torn block or a lost file name, which ext4 does not produce here | `SimulationTest` |
 | Throughput, and the cost of TLS | The benchmarks |
+
+## The tests of each guarantee
+
+**Sim** is the simulator, and **faults** the fault test.
+
+### Reads and writes
+
+| Promise | Assumes | Tests |
+|---|---|---|
+| An acknowledged write survives the loss of any minority | Majority | Faults, sim |
+| It also survives a power cut on all nodes | Majority, Fsync | Faults, sim, `WalTest` |
+| One order, which agrees with real time, explains every get, multi-get, scan, `WATCH` and write, through Java and Redis. This is *strict serializability* | Ticks | Faults, sim, `OrderOfReadsTest`, `MarkingRaceTest`, `LeaseTest` |
+| A read waits only for the writes of its keys that were in flight when its lease was confirmed, so no stream of writes starves it | A write commits within 4 s; otherwise reads of its keys fail. Now and then a read also waits for another key of its range with the same hash | `OrderOfReadsTest`, `OverdueWriteTest` |
+| A write with a deadline never gets a later timestamp. After `EXPIRED` it was not applied, and never will be | | `DeadlineTest`, `PaymentTest` |
+| A write, an increment or a conditional write is applied at most once, through retries, splits and merges | For Redis: No resending | Faults, sim, `RetryTest`, `ClientRetryTest` |
+| After `UNAVAILABLE`, `OVERLOADED` or a failed condition, nothing was written. After `UNKNOWN`, the write has happened once or never will, and a read shows which | The client's process, or the Redis connection, has not ended meanwhile. If it has, the write can land for one more timeout. For Redis: Prompt Redis | Faults, sim, `ClientRetryTest`, `EndedWriteTest`, `OverdueWriteTest` |
+| A write of any keys is atomic. Every read, backup, restored moment and standby holds all of it or none. Contention gives no error, and no export delays it | | Faults, sim, `TransactionTest` |
+| A transaction's keys are free within 3 s of its coordinator's death | Majority | `TransactionTest` |
+| No key vanishes before its deadline or comes back after it, on any replica. Reads, conditions, `WATCH` and backups agree on the moment | Ticks, Clocks at a start | Faults, sim, `ExpiryTest`, `OutageOnProbationTest` |
+| No split divides a `{tag}` group | | `ReshapingTest` |
+| Pipelined commands on one key take effect in order | | Faults, `SequencerTest`, `RetryTest` |
+| A multi-get or scan sees one snapshot, with every write acknowledged before it began | Ticks | Faults, sim, `ClientReadTest` |
+| A read as of a timestamp sees exactly that moment, for ever, or gets `TOOOLD` | | Faults, sim, `GarbageCollectionTest`, `CollectionTest` |
+| A write's timestamp is above all that its connection or client has seen | | Faults, sim, `ClientRetryTest` |
+| A write's timestamp is also above that of every write that any client had already seen, in an answer or a read. So no backup or restored moment holds an effect without its cause | Ticks | Faults, sim, `WriteOrderTest` |
+| A jump of the wall clocks expires no key, and shifts no restore point that is given as a timestamp. Times of day are refused while it lasts | Some machine runs throughout. `clock.max-jump` is not raised | `WallClockTest`; faults shows that timestamps stay true |
+| No outage or jump of the clocks drops history, ends a hold or prunes a backup | | Sim, `OutageAgesTest` |
+| A time of day or an age in `--as-of` is right to about a second, or is refused | Most wall clocks are right | `WallClockTest`, `UnsettledTimeTest` |
+| `SF.NOW` is at or after every acknowledged write. After an outage it waits for cluster time, or is refused. It lags while the outage is on probation | Ticks | Faults, sim, `TimeAfterOutageTest` |
+| A write's timestamp is above every time that any client had got from `SF.NOW`, a scan or a feed, also across a power cut with slow wall clocks | Ticks | Sim, `TimeAfterOutageTest` |
+| A timestamp in the future is refused, and moves no clock | | Faults, `SealTest`, `BackupTest` |
+
+### Backups and restores
+
+| Promise | Assumes | Tests |
+|---|---|---|
+| A full backup at T holds exactly the state at T, through splits, merges, moves and failures | Destination. Keys that are being restored at T are in the next backup | Faults, sim, `BackupTest`, `BackupFaultTest` |
+| An incremental holds exactly the versions in its window | The same | The same |
+| Without `--as-of`, T is at or after every write acknowledged before the command | Ticks | Faults, sim |
+| A backup that is not whole is never listed or reported complete | Destination | `DestinationFailureTest`, `CollectionRulesTest`, `BackupFaultTest` |
+| A job resumes from its checkpoints after the loss of a node, the coordinator or the whole cluster | Majority, Fsync | Faults, sim, `BackupFaultTest`, `RestoreTest` |
+| GC keeps what a job needs. A T that is too old is refused, with the oldest that works | The job ends within `history.max-hold`, and within `history.retention` while a disk is nearly full. Otherwise it fails | `ProtectionTest`; sim and faults for the first half |
+| No read, write, split or lease move waits for an export | | Faults, `IncidentTest`, `ArchitectureTest`, `AdmissionTest` |
+| A slow, hung or unmounted destination holds up only its own jobs. They end with exact results once it is back | The hung jobs leave some memory free. On a heap under 2 GiB, a dozen hung backups of 4 MiB values can take all the memory for backups. Hung restores from two collections can take all the memory for restores | Faults, `DestinationTroubleTest`, `UnmountedShareTest`, `HungMemoryTest` |
+| A job keeps to its `--rate`. It meets its `--deadline`, or `status` warns early | | `PaceTest` |
+| A node reads at most `export.slots` pages for exports at once, within 10% of `export.rate`. Uploads take no slot | Values are much smaller than one second's worth of the rate. The rate counts rows, and not the block that a seek reads from each run. A second replica reads each page again; that uses its own node's slots, but goes at the first node's rate | Faults, `AdmissionTest` |
+| A restore gives exactly the state at T, and nobody reads half of it | Destination | Faults, sim, `RestoreTest`, `FenceTest`, `ParcelTest` |
+| A failed or cancelled restore leaves its span empty and usable or, with `--replace`, with the old values and versions | A cluster formed by `init --restore` stays closed until a restore succeeds | Faults, sim, `RestoreTest`, `ReplaceTest`, `FenceTest` |
+| A switchover loses and doubles no write, and never leaves two clusters open | Nobody runs `reopen` beside it, or `job promote` before it has committed | Sim, `SwitchoverTest`, `bench/drill` |
+| A standby serves nothing until it is promoted, and then exactly the source's state at the time that it reports | Destination | Faults, sim, `StandbyTest`, `SlowTargetTest`, `bench/drill` |
+| A source stops serving keys within a minute of its successor's declaration, and stays closed | It reaches that collection, its metadata group has a majority, and its upgrade is final | Sim, `OwnStopTest` |
+| `--rejoin` drops nothing until its file has the writes that the successor lacks. The cluster is then a standby like any other | Beyond `history.retention`, the file has each key's last write | Sim, `RejoinTest` |
+| A cluster formed by `init --restore` without `--online` serves nothing until it holds the restore, and a Java client uses no other cluster than its own | | Sim, `DisasterTest`; faults for the first half |
+| With `--online`, every answer is that of a complete restore, or `UNAVAILABLE`. The load undoes no write, and nothing erases one | The collection keeps the files until they are loaded | Sim, `OnlineRestoreTest`, `faults.online` |
+| A gap in a chain, another cluster's backup, a wrong key or a changed file is refused | | `CollectionRulesTest`, `EncryptionTest`, `DamageTest` |
+| A schedule with incrementals leaves no gap, and pruning keeps every restore point within `--keep` | Store returns | `python3 -m faults.days`, `ArchiveModelTest`, `ScheduleTest`, `ScheduleHoldTest`, `RestorePointsTest`, `KeyChangeTest` |
+| A backup is deleted in favour of another only once all of that other has been read back | | `ReadBackTest`, `RestorableTest`, `SafeDeletionTest`, `FoldedRoundsTest` |
+| A backup under Object Lock is neither deleted nor pruned | The S3 credentials may read locks | `BucketRulesTest`, `S3DestinationTest` |
+| Every listed backup can be restored, whatever is deleted beside it | Destination | Sim, `DeletionRaceTest` |
+| No plain file is added to an encrypted collection, and a plain collection is refused a key | | Sim, `PlainAfterEncryptionTest`, `OwnershipTest`, `KeyChangeTest` |
+| Within 10 s of a take-over, a recovered cluster's new writes are in a continuous backup. Nothing deletes what its borrowed full needs | Destination | Sim, `BorrowedFullTest`, `bench/drill` |
+| A collection has one owner and one key, under any name | Destination | `OwnershipTest`, `IdentityTest`; faults for the owner |
+| With `--continuous`, every moment up to 10 s ago can be restored exactly | Majority, destination. While nothing is written, a failover can add a few seconds. Rounds wait for the first full, for a restore of all keys, for the rows of a large restore or import, and for the job that follows an outage of over five minutes | Faults, sim, `ContinuousTest` |
+
+### Failures
+
+| Promise | Assumes | Tests |
+|---|---|---|
+| While a minority is dead, frozen or cut off, clients of the other nodes get no errors | Majority, and that the other nodes can carry the load: a saturated cluster refuses requests. A write that returns over 16 KiB needs a `history.retention` of 30 s | Faults, `ClientRetryTest` |
+| A dead node's replicas are rebuilt elsewhere, after `replication.dead-after` | Majority, and a spare node | Faults, sim, `MembershipTest` |
+| A rebooted node rejoins beside a dead one where that can lose nothing. Otherwise `node lost` ends its wait | Majority | Faults, sim, `StoriesTest` |
+| After a failed fsync a node acknowledges nothing more, and never builds on what its disk did not keep | | Sim, `WalTest`; faults for the first half |
+| A node on an empty or old disk neither votes nor answers from it, and rejoins as new | Majority | Faults, sim, `OldDiskTest`, `JoinListTest`, `LeaseTest`, `MembershipTest` |
+| A torn end of the log is recovered. Other damage is never served or backed up; the node's data is rebuilt | Majority, and a service manager to restart the node | Faults, sim, `WalTest`, `EveryFileTest`, `DamagedLogsTest`, `RocksFailureTest` |
+| A replica that applies a write differently from the others serves nothing from about a second later, and is rebuilt. If no majority agrees, the range serves nothing | Majority | Sim, `RunningHashTest` |
+| A value that changed on one replica after it was applied is found when a write reads it, or else in the background, and that replica is rebuilt. The warning names the backups that may have read it | Majority | `RunningHashTest`, `ReplicaAuditTest`, `FirstComparisonTest` |
+| Two replicas agree on every page of a backup | The range has a second voter. If one other replica is damaged and the rest do not answer, the backup takes the last readable copy, and that copy's node logs it | `ReplicaAuditTest` |
+| A bad block of history costs only the replicas with keys in it, whether a request, a compaction, a backup, a copy or the comparison finds it. Each is copied again once its range can spare it | Three replicas | `LatentDamageTest` |
+| A node never fills its own disk. It starts on a full one, and recovers by itself | A file system with `fallocate`, and a service manager to restart a node that exits because something else filled its disk | `DiskSpaceTest`, `DiskRoomTest`, `BallastTest`; faults for the recovery |
+| A node whose disk is full or stuck gives up its leases | Majority | `MembershipTest`, `LeaseTest`; faults shows that other nodes give no errors |
+| Reads and writes go on while the metadata group is down | The client is no named user: those are refused after 15 s. Most members of the timeline can be reached. Otherwise writes slow down, and are refused after six minutes. With under half of the members, reads are then refused too, or at once after a restart | `MetadataTest`, `WriteOrderTest` |
+| No read, feed or condition takes a timestamp of a former cluster or of lost nodes for its own, or shows a second state of a repair's window | Own timestamps | Sim, `ForkedHistoryTest`, `ReadsInRepairTest`, `WatchInRepairTest`, `FeedInRepairTest` |
+| After `range repair`, every missing acknowledged write lies in a reported span and window, or belongs to a listed transaction or job. Other ranges serve throughout | | `python3 -m faults.majorities`, `faults.repairs`, sim, `RepairTest` |
+| A lost node never answers for a repaired span, and never changes it | With `--destroyed`, lost nodes do not run again where they reach each other but no remaining node | Sim, `RepairTest` |
+| The chain of backups and its standbys go on through a repair, exactly and without a new full | The repair reads the schedule's collection | `python3 -m faults.majorities`, sim, `RepairTest` |
+| An operator's command takes effect at most once, and a late copy does nothing. One that may have taken effect never reports a plain failure | | Sim, `LateCommandsTest`, `RemoteTest` |
+| Overload is refused, in bounded memory, and retries do not keep it going | Bursts wait for 2 s first, and a Redis refusal waits for the replies before it. On saturated nodes, writes can stay slow or be refused for about 5 s afterwards | Faults, `OverloadTest`, `BacklogTest`, `ServerConnectionTest`, `GatewayTest`, `ClientRetryTest`, `NettyEnvironmentTest` |
+| With certificates, strangers are refused and each role can do only its own part | | Faults, `TlsTest`, `GatewayTlsTest`, `SecureConsoleTest` |
+| Nodes take up renewed certificates without a restart | | `TlsTest` |
+| A cluster of 0.7.1 upgrades one node at a time, under traffic. Until that is finalized, any node can go back, and 0.7.1 restores its backups. The data and backups of every release open whole | All other nodes are up | Faults with `--upgrade-from`, `faults.way_back`, `UpgradeTest`, `SavedClusterTest`, `SavedStoreTest`, `SavedCollectionTest`, `SavedRoundsTest`, `BaseMigrationTest` |
+
+## Mistakes that other stores have made
+
+Each has a test here.
+
+| Mistake | Test |
+|---|---|
+| An empty page ends a backup early | `BackupTest.aLongRunOfDeletesDoesNotEndABackupEarly` |
+| An error from the destination is swallowed | `BackupFaultTest.failingEachCallToTheDestinationInTurnNeverGivesAWrongBackup` |
+| One key's history does not fit a page or a file | `BackupTest.oneKeysHistoryMaySpanManyPagesFilesAndNodes` |
+| A resumed restore skips work | `RestoreTest.aRestoreResumesAfterEveryNodeLosesPowerAtEachCheckpoint` |
+| A restart counts unread spans as done | `ExtentSetTest.workIsFinishedOnlyWhenEveryPieceIsInAnyOrder` |
+| A checkpoint is saved before its files | `BackupFaultTest.aBackupKeepsItsCheckpointsWhenTheCoordinatorAndThenEveryNodeLosesPower` |
+| A bulk load lands below a backup's timestamp | `BesideRestoreTest.theIncrementalAfterARestoreHoldsAllOfIt` |
+| Skipping files by time changes what is read | `StoreModelTest.theStoreOnDiskAnswersLikeTheModel` |
+| A write at exactly T is in neither backup | `BackupTest.aWriteAtExactlyTheTimestampIsInThatBackupAndNotInTheNext` |
+| A replica that is being removed exports nothing, without an error | `SealTest.aRemovedReplicaRefusesToExportAndFreesItsKeys` |
+| A backup holds a range and also its halves | `BackupTest.backupsStayExactWhileRangesSplitAndMergeAndAreWritten` |
+| An incremental protects its end and not its start | `ProtectionTest.aSlowIncrementalProtectsItsStart` |
+| A protection lapses before the job ends | `ProtectionTest.protectionLastsThroughAPauseAndThroughTheWaitForTheManifest` |
+| GC runs between a read's check and its snapshot | `GarbageCollectionTest.aSnapshotPinnedBeforeACollectionKeepsItsHistoryAndALaterOneRefuses` |
+| A copied replica keeps its old GC threshold | `CollectionTest.aReplicaBeingCopiedNeverServesHistoryThatItsSenderCollected` |
+| GC erases live keys beyond a split | `CollectionTest.collectingDeletedKeysSparesWhatIsWrittenToTheRightHalfOfASplit` |
+| A protection outlives its job | `ProtectionTest.aCancelledJobLetsGo`, `ScheduleTest.droppingAScheduleStopsItAndLetsGoOfItsHistory` |
+| A queued export holds up a split, and the writes behind it | `IncidentTest.writesASplitAndALeaseMoveCompleteWhileEverySlotIsBlocked` |
+| An upload holds up writes | `IncidentTest.writesASplitAndALeaseMoveCompleteWhileTheDestinationHangs` |
+| GC holds up writes | `GarbageCollectionTest.aSpanClearedAndRefilledAtAnyStepOfAFoldHoldsOnlyTheRefill` shows that writes commit at any step of it. It does not time them |
+| A lease moves to a replica that cannot serve | `LeaseTest.aLeaseIsNotMovedToAFollowerThatIsDown` |
+| A throttle starves backups | `AdmissionTest.theAdaptiveThrottleNeverStarvesABackup` |
+| A throttle counts bytes sent and not bytes read | `PagingTest.aLongRunOfDeletesGivesEmptyPagesThatAreChargedAndGoOn` |
+| A merged range writes below what its right half exported | `SealTest.aMergedRangeWritesAboveWhatItsRightHalfExported` |
+| A slow disk leads to two leaseholders | `LeaseTest.aLeaderWhoseDiskIsStuckLosesItsLease`, and sim |
+| The applied index is saved without its data | `RocksFailureTest.aKilledProcessLeavesWholeBatchesAndOneCopyOfTheLibrary`, and sim, which compares replicas |
+| A new file is lost because its directory was not synced | `SimulationTest.theLogKeepsWhatItAcknowledgedAndReportsDamage` |
+| Partitions or skewed clocks lose writes | `SimulationTest.clustersKeepEveryPromiseThroughFaultsAndHealAfterThem`, and faults |
