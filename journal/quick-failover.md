@@ -45,6 +45,8 @@ These are all the uses of the promise's length, and of a lease without a questio
 | A read that waits for its confirmation | The same | An answer in another epoch does not count. The read waits until the lease lapses or the leader hears of its successor, and its client asks elsewhere meanwhile |
 | The gateway's reads of its own node | The same | Only in a range of one voter, which holds no promise |
 | Writes, decisions, fences, closing a cluster, seals, and the look-ups of watches and loads | Nothing: each takes effect by an entry of that term, which a deposed leader cannot commit | Unchanged |
+| A load that is refused, or whose rows are all there | No later leader when it arrived | **Changed,** [after a review](bugs/deposed-leader-answers-loads.md). It is confirmed |
+| A fence's refusal of a sealed read, or of a watch's look-up | That the fence still stands | Unchanged. A deposed leader may refuse for up to a second after its successor has lifted it, but shows no value |
 | Heard stamps | The time from any majority, whatever its epochs | Unchanged |
 | Reads of sealed times, and exports | Nothing: they are the same under any leader | Unchanged |
 | A leader takes a follower's word that an entry is committed (`Leadership.hearOfCommit`) | That no later term committed it | **Changed.** It waits for answers to heartbeats that left after it heard. That takes up to 150 ms, and its own term's first commit usually comes sooner |

@@ -8,7 +8,9 @@ import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.TryId;
+import io.stillframe.protocol.Version;
 import io.stillframe.range.peer.PeerCodec;
 import io.stillframe.range.peer.PeerFrame;
 import io.stillframe.range.peer.PeerMessage;
@@ -23,6 +25,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
+    private static final long JOB = 7;
+    private static final Span RESTORED = new Span(Key.of("r"), Key.of("s"));
+
     private final TestCluster cluster = new TestCluster();
 
     @Test
@@ -62,6 +67,26 @@ class LeaseTest {
         assertThat(grants).isEmpty();
     }
 
+    @Test
+    void norDoesItRefuseALoadBehindAFenceThatItsSuccessorRaised() {
+        TestNode former = replaceByRevoking(() -> cluster.ask(new Request.Fence(JOB, RESTORED)));
+
+        assertThat(cluster.await(cluster.send(former, loadOf("x")))).isInstanceOf(Response.Redirect.class);
+    }
+
+    @Test
+    void norDoesItFindARowLoadedThatItsSuccessorHasReplaced() {
+        cluster.ask(new Request.Fence(JOB, RESTORED));
+        cluster.ask(loadOf("x"));
+        TestNode former = replaceByRevoking(() -> cluster.ask(loadOf("y")));
+
+        assertThat(cluster.await(cluster.send(former, loadOf("x")))).isInstanceOf(Response.Redirect.class);
+    }
+
+    private static Request loadOf(String value) {
+        return new Request.Load(JOB, List.of(new Version(RESTORED.start(), 0, value.getBytes(UTF_8))));
+    }
+
     private void askToRejoin(TestNode leader) {
         long run = cluster.node(3).ranges.incarnation();
         long position = cluster.node(3).wal.durablePosition();
@@ -72,11 +97,16 @@ class LeaseTest {
     }
 
     private TestNode replaceByRevoking() {
+        return replaceByRevoking(() -> {});
+    }
+
+    private TestNode replaceByRevoking(Runnable underSuccessor) {
         cluster.put("k", "old");
         cluster.cutOff(1);
         cluster.run(1);
         Stream.of(2, 3).forEach(id -> cluster.node(id).ranges.onPortClosed(1));
         cluster.put("k", "new");
+        underSuccessor.run();
         cluster.heal();
         assertThat(cluster.holdsLease(cluster.node(1), "k")).isTrue();
         return cluster.node(1);

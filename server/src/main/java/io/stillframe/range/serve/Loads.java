@@ -17,13 +17,17 @@ import java.util.function.Consumer;
 /**
  * Logs only those rows of a restore or an import that the range lacks, so that each gets one version however often it is sent.
  * The leader decides, because each replica's GC goes at its own pace. See {@code journal/bugs/import-loads-rows-twice.md}.
+ *
+ * <p>An answer for which it logs nothing is a read, and waits for its {@link Confirmations} like any other.
  */
 final class Loads {
     private final WaitingRoom room;
     private final Reads stored;
     private final WritePath writes;
+    private final Confirmations confirmations;
 
-    Loads(WaitingRoom room, Reads stored, WritePath writes) {
+    Loads(WaitingRoom room, Reads stored, WritePath writes, Confirmations confirmations) {
+        this.confirmations = confirmations;
         this.room = room;
         this.stored = stored;
         this.writes = writes;
@@ -41,6 +45,7 @@ final class Loads {
     private final class UncheckedLoad extends Pending {
         private final Request.Load load;
         private final Consumer<Response> reply;
+        private final long round = confirmations.round();
 
         UncheckedLoad(Request.Load load, Consumer<Response> reply) {
             super(room, load.routingKey(), 0);
@@ -64,7 +69,7 @@ final class Loads {
                     .toList();
             Span span = new Span(key, rows.getLast().key().next());
             if (!rows.stream().allMatch(row -> view.shape().fences().admitLoad(load.job(), row.key()))) {
-                answer(Fences.REFUSAL);
+                onceConfirmed(view, new WriteOutcome.Answer(Fences.REFUSAL), new ToCaller(reply));
             } else if (replica.marks.tryBeginLoad(span)) {
                 logMissing(replica, view, rows, outcome -> {
                     replica.marks.endLoad(span);
@@ -80,13 +85,24 @@ final class Loads {
             return true;
         }
 
+        /** A later leader may have raised the fence, or loaded other values. */
+        private void onceConfirmed(ReplicaView view, WriteOutcome outcome, Consumer<WriteOutcome> then) {
+            confirmations.await(
+                    view,
+                    round,
+                    () -> then.accept(
+                            confirmations.uphold(view, round)
+                                    ? outcome
+                                    : new WriteOutcome.Answer(new Response.Redirect(room.route(key)))));
+        }
+
         private void logMissing(Replica replica, ReplicaView view, List<Version> rows, Consumer<WriteOutcome> then) {
             long fencedAt = view.shape().fences().raisedAt(load.job(), view.served());
             stored.findMissing(replica, view, rows, fencedAt, found -> {
                 if (!(found instanceof Response.Rows missing)) {
                     then.accept(new WriteOutcome.Answer(found));
                 } else if (missing.versions().isEmpty()) {
-                    then.accept(new WriteOutcome.TookEffect(replica.view().appliedAt(), view.served()));
+                    onceConfirmed(view, new WriteOutcome.TookEffect(replica.view().appliedAt(), view.served()), then);
                 } else {
                     room.submit(new CheckedLoad(new LogCommand.Load(load.job(), missing.versions()), view, then));
                 }
