@@ -102,7 +102,8 @@ final class Loads {
                 if (!(found instanceof Response.Rows missing)) {
                     then.accept(new WriteOutcome.Answer(found));
                 } else if (missing.versions().isEmpty()) {
-                    onceConfirmed(view, new WriteOutcome.TookEffect(replica.view().appliedAt(), view.served()), then);
+                    onceConfirmed(
+                            view, new WriteOutcome.TookEffect(replica.view().appliedAt(), view.served()), then);
                 } else {
                     room.submit(new CheckedLoad(new LogCommand.Load(load.job(), missing.versions()), view, then));
                 }

@@ -121,6 +121,8 @@ class RecordsTest {
         state.form = LogForm.TAGGED;
         state.hash = random.nextLong();
         state.trust = (Trust) any(Trust.class);
+        Fences.Fence unloaded = new Fences.Fence(FenceToken.UNLOADED, (Span) any(Span.class), 7, Long.MAX_VALUE);
+        state.shape = state.shape.with(state.shape.fences().plus(new Fences(List.of(unloaded))));
         assertSame(RangeState.decode(LogForm.TAGGED, state.encode()), state);
     }
 
