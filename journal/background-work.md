@@ -62,3 +62,45 @@ each node or its log, a rehearsed backup as the node starts, and [one thread for
 
 The three slow windows of the 30-minute run were not found again. 162 s of its workload, with a retention of 60 s, folds and
 two backups, had no second above 19 ms, and no wait of 25 ms in any timed queue or fsync. That run had shared its disk with fault tests.
+
+## Threads and priorities in 0.8.0
+
+| Thread | Does | Waits for the disk |
+|---|---|---|
+| Network loops | Parse requests, encode entries and answers, answer cached reads | No |
+| Redis loops | Parse commands, keep each connection's order, and send each to its range's leader; answer this node's cached reads | No |
+| Range loops, 1 to 8 | All Raft groups, leases and heartbeats. The first also reads and writes the links to peers | No |
+| Transactions' loop | Coordinates the writes across ranges whose anchors this node leads | No |
+| Cargo loop | Reads the connections on which other nodes send parcels | No |
+| Copies' loop | Reads and writes the links that carry copies of replicas | No |
+| Log writer | Encodes all ranges' entries, writes them with one `fdatasync`, and notes the log's end with another | Yes |
+| Store writers, one for each range loop | Each applies committed entries of many ranges in one batch | When flushes or compactions are far behind, and to read a range's shelved receipts |
+| Lookup loops, up to 8 | Gets of one key that miss the cache, and the cold keys of conditional writes. Each has 32 reads in flight | For 0.4 ms at a time |
+| Lookup threads, up to 64 | The gets that a lookup loop cannot make without waiting | Yes |
+| Readers, 4 to 32 | Scans, multi-gets and reads of the past | Yes |
+| Large-request workers | Decode, read and evaluate requests of over 4,096 keys, so that only their own range waits | Yes |
+| Store flusher | Writes memtables out as runs | Yes |
+| Store compactor | Joins runs and collects garbage | Yes |
+| Pulse | Only sleeps, to see whether the machine withholds the processor | No |
+| Control loop | Membership, placement, splits, route lookups and the governor. It never waits for the jobs' loop | No |
+| Jobs' loop | Jobs and schedules, the node's export queue, protections and the GC threshold, the audit and the console | No |
+| HTTP loop | The connections of metrics, health checks and the console | No |
+| Export, restore, copy and audit workers | Read and compress pages, and confirm other nodes'; pack and store parcels and copies; hash replicas | Yes |
+| Transfer threads, for each collection | Upload and download, so that a hung destination holds up no other | For the destination |
+
+Background work gives way to requests on the CPU:
+
+- Background threads have a lower priority (nice 10). While a network loop is behind, they sleep after each half millisecond of work.
+- While a node has many clients and part of a core to spare, background threads and the JVM's compilers run only on idle cores.
+- While it has many clients and no core to spare, the collector, flushes and RocksDB are at nice 10 too, except while they starve. The log writer is at nice -10.
+  These changes need `LimitNICE=30`, as in the systemd unit, or `CAP_SYS_NICE`.
+- The threads that serve requests ask Linux for short time slices. From Linux 6.12 on, they can therefore interrupt background work
+  and the garbage collector as soon as they wake.
+
+One governor sets the byte rates of exports, restores, copies, compactions and the audit. Each of these names the least rate that it needs, from its
+deadline or its backlog. They share what is spare beyond that, as long as the p99 of reads and writes stays near its usual value.
+
+While 64 or more connections send 7,500 to 60,000 requests a second and cores are short, loops *rest*: they look for work only every 0.4 ms.
+The network loops begin when under a quarter of the cores is idle, and the range loops when under an eighth is. Together that saves a fifth of the CPU, and costs a read 0.7 ms and a write 1.8 ms.
+
+No range has a thread, timer or heartbeat of its own. An idle range is in no queue, and costs only memory.

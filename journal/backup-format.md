@@ -56,3 +56,23 @@ Blocks have a CRC-32C, and only tails have a SHA-256, so a partial read is check
 ## What the tests found
 
 Truncating every file at every length showed that a manifest without its last newline was accepted. No data was at risk, but it is now refused.
+
+## Files and rules that only writers need
+
+- A catalog's name tells its backup's time if the manifest is damaged and there is no log. Before 0.6.0 it was `RANDOM.catalog`.
+- `data/ID/started` marks a running job. With `identity/probe-*`, a node of the owner tries whether it can write, or a copier whether its two places are one. With `conditional-writes`, writers test that a bucket will not replace a file.
+- `workers/NAME.orders` and `workers/NAME.report` hold a worker's tasks, and its heartbeat and answers, in the form of a merge's files below.
+- `holds/ID.loan.hold` has `format` 2 and `id`, so that 0.7.1 deletes nothing. `damage/ID.lost-writes` exists because 0.7.0 led chains on from such backups.
+- Writers delete all but the newest 32 to 64 entries of the log. A deleter lists `holds/` after it has read the entry that it follows.
+- Over 128 KiB, every second start in `ranges` is left out until it fits.
+- A piece's CRC in an export is the one that a second replica confirmed, so it also shows an error from before the section's own checksums.
+- A fingerprint that 0.7.0 recorded during a rollback also counts the keys under `replaced` that had expired since `first` - 1.
+
+Three kinds of file go with a merged full. Each has a manifest's first two lines, with `format` 1, `key_id` and `value`. That is JSON in base64, and with a
+key it is sealed under the file's name. A reader needs none of them.
+
+| File | Value | Meaning |
+|---|---|---|
+| `data/ID/proved` | `{catalog_sha256}`, the `tail_sha256` of the catalog | The full has been compared with its cluster. Prune nothing on its word without this |
+| `merges/AS_OF-KEY_ID.plan` | The id, the chain, and the first key of each slice | A merge has begun. `KEY_ID` is `plain` without a key |
+| `data/ID/slice-N` | The slice's pieces | That slice is done |

@@ -121,3 +121,28 @@ within a heartbeat.
   comparison of leaseholders' clocks is the sharper check.
 - **A tenth of a second is always steered away.** A member whose oscillator is 500 ppm off the wall clocks has no steering left,
   and drags the others. The simulator's wall clocks drift as its oscillators do, so there cluster time can walk away from them.
+
+## The rules as they stand in 0.8.0
+
+A write that is sent after another was answered gets the higher timestamp, whichever clients and nodes they pass.
+
+| Part | How |
+|---|---|
+| Cluster time | The median of the clocks of up to seven nodes, the members of a *timeline*. It has no leader, and needs no metadata group |
+| A node's bounds | It measures the members by round trips, mostly on heartbeats. So it knows cluster time within about one round trip |
+| Commit wait | A write is stamped at the upper bound. No answer, read or retry reveals it until the lower bound has passed the stamp. That wait overlaps replication |
+| A pause that a node's clock misses | Its upper bound would be too low. So a write is stamped only once a majority of its range have told theirs, [since it arrived](heard-stamps.md). The question is the one that confirms reads. A transaction asks it while it prepares |
+| A node without bounds, or with bounds over 1.2 s wide | It takes no writes and gives no "now". It answers other reads only while it reaches half of the members. So nodes that are cut off stop within ten minutes, on which a repair relies |
+| A member that restarts | Its clock is kept in `/dev/shm`, so only a reboot loses it. It also saves the time to disk every 15 s, and a start never begins below that |
+| A lost member | Any node starts a new timeline. Writes are stamped above both timelines and wait for both, until a majority of every range knows the new one |
+| Wall clocks | They set the time when a whole cluster starts, after a probation if nothing confirms them, and otherwise only steer it. See clocks |
+
+Leases and timelines count on Linux's raw clock plus the time spent suspended, which no time service changes. A client
+cannot move cluster time.
+
+"Now", for a backup or a wide scan, is the highest time among leaseholders whose ranges together cover the keyspace. It
+is therefore at or after every write that has been logged. If a leaseholder does not answer, it is also asked through another node. While some range
+has no leaseholder, a scan asks only the leaseholders of its own span.
+
+A leaseholder gives a time only once its lower bound has passed it, and it has applied an entry that is at most a second older. An idle
+node seals a range for that. After a power cut, cluster time goes on at least a second beyond the logs. So no time comes twice.

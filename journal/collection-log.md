@@ -126,3 +126,11 @@ After you have replaced a data file, verify its backup again.
 | A file of the log is damaged or missing | Commands read its second copy. `backup verify` names the file |
 | Both copies are damaged or missing, the whole log is, or a checkpoint is in an archive tier | Commands read all manifests instead, and warn. A writer that needs the lost file makes a new log |
 | You have added or removed a backup's files by hand, or want a damaged log mended now | Run `backup reindex URI`, with `--key-file` if it is encrypted |
+
+## Beside releases without a log
+
+Releases before 0.7.0 wrote no log. They keep a new backup and a deletion apart with empty files: each writes its `manifests/ID.*.publishing` or
+`manifests/ID.*.deleting`, and then looks for the other's. `data/ID/deleted` marks a deletion that has begun.
+
+The owner begins the log once all its nodes run 0.7.0. It first adds an identity of format 2, and `manifests/log.manifest`, which is no
+backup but has format 3. Earlier releases refuse both. Then it reads the manifests and writes an `index` entry.

@@ -152,3 +152,8 @@ over real connections but hold no data. They split at once and refuse every move
 | Three real nodes, 20,000 replicas each | From one node's restart until all ranges are whole, without traffic | 8 s |
 
 Every voter of the metadata group keeps the directory of ranges in its heap. By an estimate, that takes 1 KB for each range.
+
+## What a new leader knows
+
+Nodes tell every voter of the group what has changed in the ranges that they lead. So a new leader begins with what it has heard, and
+reads the stored directory meanwhile. Until it has read that, it splits ranges but moves and merges none. A voter that has heard too little, as after a restart, reads it first.

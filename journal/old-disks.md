@@ -111,3 +111,42 @@ A write that reads such a key, as `DEL` and `INCR` do, fails, and so does `resto
 replayed after a crash, or while its range is being copied to a new node, stops that range for good. A range that is known to be damaged is not copied.
 So when `status` warns of damage there, stop the application and form
 a new cluster from backups. That loses the writes since the last backup.
+
+## The rules as they stand in 0.8.0
+
+An empty disk is a new node. A disk that has gone back in time is the danger:
+
+1. Nodes A and B commit a write while C is away.
+2. B's disk is rolled back to a snapshot, which to B looks like a power cut.
+3. A is cut off, and C returns. If B and C now elected a leader, the write would be lost.
+
+B's disk cannot reveal the rollback, so the evidence must lie elsewhere. Each node tells its peers how far its log is on disk. It also
+notes that position in `/dev/shm` before it answers. If a node's log ends before the position that a peer remembers, its disk is old.
+The node then sets its data aside, and joins again as a new node.
+
+A node may learn that its disk was old only after its replicas have caught up. It then ignores the peer that showed this, and serves on
+until its ranges can spare it.
+
+A restarted replica takes no part in its range until it knows that its disk is not old:
+
+| The machine's note | The replica joins once |
+|---|---|
+| Agrees with the disk | A majority of its range confirms that they never saw the node's log go further |
+| Is gone, as after a reboot, or the directory is a copy. The disk is then *in doubt* | Every voter confirms that, except voters that are lost or were shut out. Or a leader confirms that it holds its lease without this replica |
+
+A range with only one voter has nobody to ask. If that voter is in doubt, it waits for every node that it learns of from its `--join`
+list, its peers or their calls. If it learns of none, it needs the operator's word that the cluster has one node: `--single-node`.
+
+In the story, B therefore waits for A. To spare most such waits, a node *shuts out* a peer while that peer is absent. Take nodes A to D,
+each in a zone of its own:
+
+1. A goes down. B writes to its log that it deals only with C and D. They are its *witnesses*.
+2. If A returns, B first logs that it lets A back in. B goes on ignoring A until C or D has seen B's log get that far.
+3. If B reboots instead, it finds the record of step 1. C and D have run all along, and confirm that B's disk is not old.
+4. Had B ever let A back in, one of them would remember a position that the disk lacks. So B has committed nothing with A since
+   step 1, and need not wait for it.
+
+Until a replica in doubt has caught up, its vote counts only if every voter that it may have dealt with votes the same way. The same
+rule covers an older range of which the node has no log, since the node may have forgotten that range. The code is in `range.olddisk`, and
+`server/src/test/resources/stories` tells each rule as a transcript. Operations says what
+an operator sees.

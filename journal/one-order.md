@@ -111,3 +111,24 @@ eight of these eleven. So CPU for each operation says more than a rate does. Cel
 
 A prepared part is a write that stays in flight for longer. Three places take `sealedAt` to mean both "applied" and "final", and must tell those apart:
 `Replica.hasApplied` means the first, and a validity's end and a read of the past mean the second. `EarlierWrites` is where a get would also wait for prepared parts.
+
+## Marks and watches in 0.8.0
+
+A write takes effect at its stamp, but reaches the store a few milliseconds later. A read in between must not miss it. So before
+the leader stamps a write, it *marks* the write's keys in a table of 65,536 hash slots. A mark is a point in the range's log:
+once the range has applied that far, the write is in the store.
+
+| Read | Steps |
+|---|---|
+| Get | The leader has [its lease confirmed](confirmed-reads.md), notes the key's mark, waits until it has applied that far, and reads. A cold key comes from the disk during the confirmation. The get waits for no later write. It waits for another key's write only if the two keys share a slot |
+| Multi-get | The client sends one such get to each node that leads some of the keys. Each answer states the period in which it was valid. If one period ended before another began, the client reads the earlier answer's keys again, as of that beginning |
+| Scan | The client asks the leaseholders of the span for the time. Each names a time at or after every write that it has logged. The scan reads as of the highest |
+| As of a timestamp | Waits until the leaseholder is sealed there |
+
+For example, node 1 answers that `a` was valid from 10 until 50, and node 2 that `b` was valid from 40 until 55. Both held at 40, so
+the multi-get is done. Had `b` been written at 52, the client would ask node 1 for `a` as of 52. Neither round logs anything.
+
+No answer is sent until cluster time has passed the versions that it shows.
+
+Some writes watch keys, as `EXEC` does. The leader looks those keys up before it logs such a write. Suppose that a watched key has
+no value, and another write marks it after the look-up. The leader then holds back later writes of the same keys, waits for those in flight, and looks again.

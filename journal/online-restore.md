@@ -61,3 +61,12 @@ The scenario `online` passed 650 seeds. It caught each of four planted errors, i
 - A damaged file without a copy keeps the job running, and so holds back fulls. There is no command that gives its keys up.
 - While a voter is down, rows go through the log, as in any restore, which is several times slower.
 - Nothing has run against a real bucket, or on more than three real nodes.
+
+## The four rules
+
+| Rule | Why |
+|---|---|
+| Every restored row is stamped with the birth, whenever it arrives | Loading changes no state. So snapshots, conditions, feeds and incrementals need no rules of their own |
+| One entry writes those of its rows that are still unloaded, and opens their span for good | The job's lanes and the loads on demand may overlap, and no row comes back after a delete |
+| A request for such a key waits at the leaseholder, unlogged, and is then sent back to begin again | It holds nothing meanwhile. A transaction's prepare is refused at once |
+| A reader of sealed data is refused if it could lack such a row | Otherwise the audit would find replicas that differ, and a full would lack keys |

@@ -44,3 +44,21 @@ side on one machine and disk. Cells give the worst five seconds' write p99, and 
 No other cell had errors. Two runs are weak evidence for the gain. A nice compiler lost both times, as it [had once before](lease-moves.md#what-each-gained).
 
 Next to try: find why survivors report so often during a return, and keep their compiled code from being thrown away, if that is what C2 is redoing.
+
+## The rules as they stand in 0.8.0
+
+After a crash, a node replays all its ranges at once. A range whose split has yet to be replayed has a log but no replica. It still
+counts in votes and for cluster time. A frozen replica stays until the merge has been replayed. A replica that cannot apply a merge keeps
+its data until a copy is offered.
+
+A node may hold tens of thousands of replicas, so it never looks at all in one step. It keeps sets of those that have changed, and does the rest
+[in slices](many-replicas.md). After a failure, each range loop runs 256 campaigns at a time, first those of ranges that requests wait for.
+
+A node that has just returned from a restart, a freeze or a partition is brought in gently:
+
+- Merges and lease moves that need the node wait until it has been back for 4 s.
+- A stopping node hands its leases to nodes that have been back for 15 s, if it can.
+- Balancing gives the node leases in steps, while it applies entries about as promptly as the others.
+- The governor paces the entries that the node has missed, unless a range needs the node for a majority.
+
+A range's own log is the authority on its bounds and members. Each change raises its generation.

@@ -82,3 +82,97 @@ in noise. It was reverted, and is worth another try with two network threads.
 - **The cache keeps hot keys.** When XXH64 replaced CRC32C as the keys' hash, a test lost its hot key: a full set evicted
   its oldest entry however often that was read, and CRC32C had spread the test's keys too evenly to fill one. The
   figures above were measured with CRC32C.
+
+## The store's thresholds in 0.8.0
+
+### Reading
+
+The first scan of a memtable has to sort it, which can take tens of milliseconds. Later scans sort only what is new,
+and a scan of the past does not sort what came after its timestamp.
+
+The kernel reads nothing ahead, whatever the disk's `read_ahead_kb`. Exports, copies and compactions read ahead by themselves,
+up to 128 KiB at a time, and put nothing in the caches that requests use.
+
+| The store's files, against the memory left for the page cache | Requests | Exports, copies and compactions |
+|---|---|---|
+| They fit | Use the page cache | Use it |
+| Up to three times as large | Use it | Bypass it |
+| Larger | Bypass it, unless the block was asked for lately | Bypass it |
+
+The newest flushes stay in the page cache in any case. Once the files do not fit, restores and copies write past it. The memory left is the machine's or the container's, less the node's own.
+
+### Lookup loops
+
+A get of one key's latest value, and the read behind a conditional write, take no thread of their own. A *lookup loop* submits
+their reads in batches through Linux's asynchronous I/O (`io_submit`), and has up to 32 in flight. One loop carries a usual load,
+and up to eight share a burst or a slow disk. These gets go to one of 64 threads instead, at about twice the CPU:
+
+| Gets | When |
+|---|---|
+| All | The system is not Linux, a seccomp profile forbids `io_setup`, or `fs.aio-max-nr` is used up. The node logs that once. It asks for up to 256 |
+| All | The file system does not offer `RWF_NOWAIT`, as ext4 and XFS do. In a container, keep the data on a volume |
+| Some | The block takes over 24 KiB, its file is not open yet, the read fails, or the page cache does not get it within about a millisecond |
+
+`bench/cold-store DIR load-sorted served served-peak` measures a store's gets, and `bench/direct-reads.c` the disk alone.
+
+### Memory of indexes
+
+The heap's part is half of `--memory`, or 31% of the heap if that is less. The native part is `--memory` less half of itself
+or of the heap, whichever is smaller. Resident memory levels off at the heap's size, plus the native part, plus about
+0.25 GiB for Java and 6 MiB for the lookup loops. The cache of latest values takes its memory as it fills, which under light reads can take hours. The launcher sets
+`MALLOC_ARENA_MAX=2`, without which `malloc` keeps a quarter more.
+
+| To be kept in memory | Size | With 24-byte keys and 256-byte values |
+|---|---|--:|
+| Roots, always | 50 bytes a page | 0.01% of the data |
+| Index pages, for one read a get | 0.9 bytes a key and 13 bytes a block. Small runs take 0.5 bytes a key more | 0.47% |
+
+So 2 TB of such data wants 10 GB of index pages: a heap of 32 GiB and `--memory 22GiB` or more. With less, a get may first
+have to read one page of the oldest run, and then costs two reads instead of one. The same holds after a restart, until the pages have been read.
+The filter of recent keys is not stored. After a restart or a copy, a node that serves cold gets rebuilds it from its small runs,
+at the pace of a compaction.
+A node keeps up to two descriptors open for each segment, within half of its limit on open files.
+
+### Memtables and compactions
+
+A memtable ends when it is full, or spans an eighth of `history.retention` (at least half a second). One that holds
+0.5% of the store also ends after five seconds, when writes pause, or when a backup picks its timestamp.
+
+A compaction joins neighbouring runs of like size. It does not reach across a backup's timestamp, or beyond an eighth of
+the retention, until there are 48 runs or they have expired. Keys that only one run has, as after a
+restore, are not written again. How many runs a node allows depends on what it serves:
+
+| Each second | Compacts above |
+|---|--:|
+| Mostly writes | 32 runs |
+| 10 short scans | 16 |
+| Almost no writes, or a get that reaches the runs for each 2 KiB written | 5, where it can join six at once |
+| 1,250 short scans | 4 |
+
+Flushes have a thread of their own and are never paced. Compactions run at a low priority. They always get six times the
+rate of the writes, the store's size a day and 8 MiB/s, and more while requests are not slowed. With over 64 runs they have
+no limit. Writes wait only if three full memtables are queued for the disk, or if there are 128 runs.
+
+### Parcels that go astray
+
+| Case | What happens |
+|---|---|
+| The range's bounds or members changed meanwhile | The entry has no effect, and the rows are sent again |
+| A member has too many parts waiting for its disk | The sender waits, for up to 10 s |
+| A voter has been away for about three seconds | The others take the file, if they are a majority that has applied all earlier ones, and the fence covers the whole range. The voter is copied again when it returns |
+| A member cannot take the file for another reason | Those rows go through the log |
+| A node restarts before it has listed the file | The file starts with its job and a key. It stays until that key's fence has durably ended |
+| A replica lacks the file | It stops applying, and keeps its data until the leader offers a copy with those rows |
+
+### Copies of replicas
+
+A new replica gets its keys as segments, which it stores as they come, in its oldest run wherever they overlap nothing.
+
+| Rows | Go as |
+|---|---|
+| In a segment that holds little else, with no other old rows among them | That file, unchanged. The sender checks every checksum |
+| Other old rows, and 4 MiB or more of newer ones | Segments that the sender packs, with the newer rows apart |
+| Fewer than that | Rows, through the memtable |
+
+The leader keeps the log entries that follow a copy until the receiver has them. `bench/bulk-costs` measures the CPU that
+a rebuild, a backup and a restore take.
