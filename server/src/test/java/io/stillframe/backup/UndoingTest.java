@@ -61,7 +61,7 @@ class UndoingTest extends ClusterFixture {
                 .ranges()
                 .getFirst()
                 .leader();
-        // A row is held on its way until both followers have measured their disks, which is too short to end the lease.
+        // A row is held on its way until both followers have measured their disks. Heartbeats pass, so the lease stays.
         SimMachine ofLeader = cluster.nodes.stream()
                 .filter(node -> node.id() == leader)
                 .findFirst()
@@ -70,8 +70,7 @@ class UndoingTest extends ClusterFixture {
                 .machine();
         List<TestNode> followers =
                 cluster.nodes.stream().filter(node -> node.id() != leader).toList();
-        followers.forEach(
-                node -> simulator.network().block(ofLeader, node.process().machine()));
+        simulator.network().limitFramesFrom(ofLeader, 20_000);
         // The job's own rows may come from a follower, which stops loading as its disk fills.
         List<Version> rows = List.of(new Version(TestCluster.key(0), 0, new byte[40_000]));
         cluster.client.send(new Request.Load(FenceToken.ofRound(job.job(), 0), rows));
