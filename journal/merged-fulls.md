@@ -199,10 +199,20 @@ A second run of `--all-options` had all those changes, and twelve cores of a ful
 
 Without the pin, its third day would have had 16 MB more than its second, and failed. That was [one incremental](bugs/merged-full-keeps-an-incremental-that-it-holds.md), which now ends at the merge's moment.
 
+Two runs followed that fix, each on twelve cores that the whole test suite was using for part of the time.
+
+| Options | The collection's days, MB | Result |
+|---|---|---|
+| `--merge --continuous` | 45, 80, 84 | **Passed** |
+| `--all-options` | 37, 82, 108, 120 | **Failed** on disk use alone: it grew by 11.4 MB, where 10.5 are allowed. All 64 restores were exact: 28 listed moments of the collection, 34 of the copy, and a random one from each |
+
+In the second, fulls and incrementals were level. But 17 rounds were waiting to be deleted on the last evening, against 7 the day before, and seven went a second later. They had piled up while
+the worker was away, and the nodes merged, pruned and read back. We did not find out which of those they waited for.
+
 ## Merging is still not the default
 
 It was to become the default once `--merge --continuous` passed every time. One more run, on four cores of a machine with a load of about 100, **failed** before its
-restores: only one of its two merges lost its worker. The worker began the first merge 35 s after its moment, and the collection had 35, 66 and 131 MB. We did not trace it, and changed nothing.
+restores: only one of its two merges lost its worker. The worker began the first merge 35 s after its moment, and the collection had 35, 66 and 131 MB. We did not trace it. One pass since the fixes above does not show that it passes every time.
 An idle schedule that merges also makes [162 requests a minute](idle-rounds.md), where 60 are wanted.
 
 ## The exact rules in 0.8.0
