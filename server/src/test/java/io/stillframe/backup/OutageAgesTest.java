@@ -4,10 +4,12 @@ import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Holds;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
@@ -96,10 +98,21 @@ class OutageAgesTest extends ClusterFixture {
 
     @Test
     void aJobIsNotFailedForHoldingHistoryThatLong() {
+        // So small a backup could otherwise end before the pause arrives.
+        destination.beforeEachCall((_, name) -> {
+            if (name.endsWith(".data")) {
+                throw MemoryDestination.outage();
+            }
+        });
         JobInfo job = cluster.startFull();
+        // A full holds no history until it has chosen its time.
+        cluster.until(Admin.GetStatus::new, status -> !status.protections().isEmpty());
         cluster.call(new JobCalls.PauseJob(job.job()));
+        endOutage();
 
         switchOffForThreeDays();
+        pass(10);
+        assertThat(cluster.show(job).state()).isEqualTo(JobState.PAUSED);
         cluster.call(new JobCalls.ResumeJob(job.job()));
 
         assertExact(cluster.completed(job));
