@@ -1,5 +1,7 @@
 package io.stillframe.sim.cluster;
 
+import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.Ranges;
 import io.stillframe.sim.Revocations;
@@ -8,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** No two nodes count on a lease of one key, unless a promise to one of them has been revoked and would still last. */
+/** No two nodes count on a lease of one key, unless a promise to the earlier leader has been revoked and would still last. */
 final class SoleLeases {
-    private record Lease(int node, Span span) {}
+    private record Lease(int node, Ranges ranges, Span span) {}
 
     private final Simulator simulator;
     private final List<Host> hosts;
@@ -31,16 +33,26 @@ final class SoleLeases {
             Ranges ranges = host.ranges();
             for (Span span :
                     ranges == null ? List.<Span>of() : ranges.leaseTime().spans()) {
-                leases.stream().filter(other -> other.span().overlaps(span)).forEach(other -> excuse(host, other));
-                leases.add(new Lease(host.nodeId(), span));
+                Lease own = new Lease(host.nodeId(), ranges, span);
+                leases.stream().filter(other -> other.span().overlaps(span)).forEach(other -> excuse(own, other));
+                leases.add(own);
             }
         }
     }
 
-    private void excuse(Host host, Lease other) {
-        if (!revocations.mayMislead(host.nodeId()) && !revocations.mayMislead(other.node())) {
-            throw new AssertionError(host.machine + " is not alone in holding a lease on " + other.span());
+    private void excuse(Lease one, Lease other) {
+        if (!mayBeDeposed(one, other) && !mayBeDeposed(other, one)) {
+            throw new AssertionError("node " + one.node() + " is not alone in holding a lease on " + other.span());
         }
         simulator.count("revoked leases beside their successors");
+    }
+
+    /** The terms of different ranges cannot be compared. */
+    private boolean mayBeDeposed(Lease lease, Lease rival) {
+        Key key = lease.span().intersect(rival.span()).start();
+        Route own = lease.ranges().route(key);
+        Route rivals = rival.ranges().route(key);
+        return revocations.mayMislead(lease.node())
+                && (own.range().id() != rivals.range().id() || own.term() < rivals.term());
     }
 }
