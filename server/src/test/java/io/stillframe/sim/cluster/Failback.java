@@ -243,6 +243,16 @@ final class Failback {
                     .map(Version::key)
                     .filter(key -> !live.contains(key))
                     .forEach(replayed::remove);
+            // Nor that of a row which the successor never had, since its load was still under way at the fork.
+            Set<Key> inherited =
+                    successor
+                            .world()
+                            .ledger()
+                            .select(Span.ALL, Selection.changes(0, reference.inheritedThrough()))
+                            .stream()
+                            .map(Version::key)
+                            .collect(Collectors.toSet());
+            replayed.keySet().removeIf(key -> !live.contains(key) && !inherited.contains(key));
         } else if (reference != null && reference.inOwnHistory()) {
             simulator.count("rejoins across a repair");
         }
