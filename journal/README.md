@@ -223,4 +223,5 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [The last check of 0.7.0](last-check-of-0.7.0.md) | Each promise against the clients' record |
 | [Pinning what a request costs](request-costs.md) | Counting a request's syncs, frames, thread changes and timers |
 | [Features drawn together in the simulator](features-drawn-together.md) | One seed that draws features freely, and what it found |
+| [What the tests of 0.8.0 check](what-the-tests-check.md) | Each scenario, fault and check, and the tests behind each guarantee |
 | [The time that all tests take](test-time.md) | The order of CI's checks, and the compiler's flags |

@@ -46,3 +46,7 @@ With less inlining the optimising compiler is done sooner, so the seeds spend le
 | A fork for each class | It would pay for the compiler 400 times |
 | Surefire's `balanced` order | It needs the times of an earlier run, and CI starts from a fresh clone |
 | All classes concurrent in one process | It would compile once, but some tests replace `System.err` or measure the process |
+
+## The result
+
+The first whole run took 16.7 minutes at a load of 65 to 80, of which the simulations had 10.4. The run before these changes took 21.7 with the machine to itself.

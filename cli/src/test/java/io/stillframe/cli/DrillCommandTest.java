@@ -55,6 +55,10 @@ class DrillCommandTest {
         String asOf = written.get("ts").asText();
         cli.json("backup", "create", "whole", "--key-file=key", "--as-of", asOf);
         Launcher.eventually("the key has expired", () -> cli.run("get", "brief").status() != 0);
+        Launcher.eventually(
+                "the backup has removed its marker",
+                () -> Stream.of(dir.resolve("whole/data").toFile().listFiles())
+                        .allMatch(backup -> Files.notExists(backup.toPath().resolve("started"))));
         List<Path> before = filesIn(dir.resolve("whole"));
 
         JsonNode report = cli.json("backup", "drill", "whole", "--key-command=cat key", "--scratch", scratch);
