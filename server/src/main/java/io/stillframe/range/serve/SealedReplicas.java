@@ -93,7 +93,9 @@ public final class SealedReplicas implements SealedData {
         }
         Span part = wanted.intersect(view.shape().span());
         Unloaded unloaded = view.shape().fences().unloaded();
-        if (unloaded.overlaps(part) && selection.mayUse(unloaded.birth(), unloaded.birth())) {
+        // The birth is fixed before the gate is lifted, so a replica can be sealed beyond it and know of neither.
+        if ((unloaded.overlaps(part) && selection.mayUse(unloaded.birth(), unloaded.birth()))
+                || (selection.withBase() && view.shape().fences().isOnlyGated())) {
             throw new StillframeException(ErrorCode.UNAVAILABLE, Fences.NOT_LOADED.message());
         }
         try (Store.Snapshot snapshot = store.snapshot()) {

@@ -110,6 +110,13 @@ public final class Fences {
                 || fences.stream().anyMatch(fence -> fence.job() == FenceToken.GATE && fence.stands());
     }
 
+    /** Whether the gate stands and no job's fence does, so that an online restore may be about to open the keys. */
+    public boolean isOnlyGated() {
+        return fences.stream().anyMatch(fence -> fence.stands() && fence.job() == FenceToken.GATE)
+                && fences.stream()
+                        .noneMatch(fence -> fence.stands() && fence.job() != FenceToken.GATE && !fence.isOfCluster());
+    }
+
     static Fences gate(Span span) {
         return new Fences(List.of(new Fence(FenceToken.GATE, span, 0, STANDING)));
     }
