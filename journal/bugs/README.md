@@ -425,6 +425,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A metadata leader that had been frozen called the cluster whole on old news](woken-metadata-leader-calls-the-cluster-whole.md)
 - [A lease could not be moved to a far node](lease-cannot-move-to-a-far-node.md)
 - [A removed replica stayed if it was still applying when it was told](removed-replica-misses-its-notice.md)
+- [The audit could rebuild the one replica that had an online restore's rows](audit-outvotes-the-replica-with-online-rows.md)
 
 ## Memory, connections and overload
 
@@ -669,3 +670,4 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A leader waits for a voter that it has removed](leader-waits-for-a-voter-that-it-has-removed.md)
 - [Windows line ends cut the options in the environment file](windows-line-ends-cut-the-nodes-options.md)
 - [A part of two ranges overflowed a range loop's stack](a-part-of-two-ranges-overflows-the-stack.md)
+- [A deposed leader refused a load, or called it done](deposed-leader-answers-loads.md)

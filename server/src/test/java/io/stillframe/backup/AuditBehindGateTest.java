@@ -19,8 +19,8 @@ class AuditBehindGateTest extends ClusterFixture {
         SealedData sealed = restored.nodes.getFirst().ranges().sealedData();
         restored.await(() -> sealed.awaitSealed(key(1), now));
 
-        assertThatThrownBy(
-                        () -> sealed.read(Cursor.at(key(1)), key(2), Selection.stateAt(now), new PageLimits(1 << 20, 10)))
+        assertThatThrownBy(() ->
+                        sealed.read(Cursor.at(key(1)), key(2), Selection.stateAt(now), new PageLimits(1 << 20, 10)))
                 .hasMessageContaining("has yet to load");
     }
 }

@@ -185,6 +185,7 @@ class OnlineRestoreTest extends ClusterFixture {
         Chain newest = archive.chain(null);
         assertThat(newest.asOf()).isGreaterThan(written);
         assertThat(newest.backups().getFirst().borrows()).isTrue();
+        assertThat(restored.status().warnings()).noneMatch(warning -> warning.contains("is not being backed up"));
         assertThat(restored.show(fingerprint).waitingFor()).contains("to load the rest");
         restored.call(new JobCalls.ResumeJob(job.job()));
         restored.hurry(job);
@@ -255,6 +256,20 @@ class OnlineRestoreTest extends ClusterFixture {
     void statusSaysThatTheNewWritesHaveNoBackupWhileTheLoadRuns() {
         servePaused();
 
+        assertThat(restored.status().warnings()).anyMatch(warning -> warning.contains("is not being backed up"));
+    }
+
+    @Test
+    void alsoAfterATakeOverThatCameTooLateToBorrowAFull() {
+        servePaused();
+        restored.set("history.retention", "5s");
+        pass(30);
+        ScheduleOptions continuous = ScheduleOptions.DEFAULTS.with(
+                Json.MAPPER.createObjectNode().put("full", "0 0 29 2 *").put("continuous", true));
+
+        assertThat(restored.call(new ScheduleCalls.AddSchedule(1, URI, true, continuous))
+                        .borrowed())
+                .isNull();
         assertThat(restored.status().warnings()).anyMatch(warning -> warning.contains("is not being backed up"));
     }
 

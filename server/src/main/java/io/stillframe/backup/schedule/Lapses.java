@@ -69,6 +69,10 @@ final class Lapses {
         if (complete.stream().anyMatch(this::isRecentBackupByHand)) {
             return null;
         }
+        boolean isLoading = coordinator.unfinished().stream().anyMatch(Job::isServing);
+        if (isLoading && !schedules.isEmpty() && schedules.stream().allMatch(schedule -> schedule.lastSuccess() == 0)) {
+            return "no schedule has borrowed a full, and none can be exported until the restore has loaded all keys";
+        }
         if (!schedules.isEmpty()) {
             return thinning()
                     .filter(thinning -> thinning.gapNanos() > DAILY.toNanos())
@@ -78,8 +82,7 @@ final class Lapses {
         if (store.lastId() > 0) {
             return "its last schedule was dropped. Run `schedule create`";
         }
-        return complete.stream().anyMatch(job -> job.order().restoresAllKeys())
-                        || coordinator.unfinished().stream().anyMatch(Job::isServing)
+        return complete.stream().anyMatch(job -> job.order().restoresAllKeys()) || isLoading
                 ? "it was restored, and has no schedule. Run `schedule create`"
                 : null;
     }
