@@ -24,7 +24,9 @@ class MovedRangesTest {
         cluster.result(cluster.client().fetchAllRoutes());
         IntStream.range(0, 3).forEach(_ -> cluster.add("").start());
         cluster.awaitServing();
-        IntStream.of(1, 2, 3).forEach(node -> cluster.call(new Admin.DrainNode(node, false)));
+        // A drain can move the metadata leader, and only a command with a permit is sent again to the next one.
+        IntStream.of(1, 2, 3)
+                .forEach(node -> cluster.result(cluster.command(cluster.withId(1), new Admin.DrainNode(node, false))));
         cluster.awaitAllOn(4, 5, 6);
         cluster.runFor(Duration.ofSeconds(10));
 
