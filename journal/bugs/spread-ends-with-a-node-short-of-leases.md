@@ -14,8 +14,13 @@ node got its leases back only step by step: it was never at its limit.
 
 **In a mixed cluster** the metadata leader's release decides. No entry changes.
 
-**Test.** `ManyRangesTest.spreadingLeavesEveryNodeWithAboutItsShare`, unchanged. With 40 nodes and a mean of 16, ten seeds at 50 ms left nodes with 4 to 28 leases before.
+**Test.** `ManyRangesTest.spreadingMakesUpForLeasesThatWereLostInItsLastStep` freezes one node of eight in the last step. Without the wait, that node ends with 0 leases of its 80.
+`spreadingLeavesEveryNodeWithAboutItsShare` found the bug. With 40 nodes and a mean of 16, ten seeds at 50 ms left nodes with 4 to 28 leases before.
 Sixteen runs at 20, 50 and 60 ms left 15 to 17 after.
+
+**A false return.** Another change of timing made that test fail again, with 2 and 30 leases. A trace showed both nodes at 16 for the last 6 s of the command. The metadata leader heard of
+the lost elections within 116 ms *after* it had ended, while the test's call for the status was on its way, and balancing evened them out in 11 s. That network stalls a link for up to 1.5 s,
+longer than a lease, at any moment. So the test now lists the nodes in the leader's process as the command ends, with the same bounds.
 
 **Cost.** The command takes longer, by at most 20 s and 40 ms for each node. In the simulator it now takes 16 to 18 s at 20 ms of delay and 31 to 48 s at 50 ms, where
 [single runs](../spreading-ranges.md) took 11 and 21 s.

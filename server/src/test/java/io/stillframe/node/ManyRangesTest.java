@@ -3,6 +3,8 @@ package io.stillframe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.Cluster;
+import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.List;
@@ -26,12 +28,42 @@ class ManyRangesTest {
         cluster.simulator
                 .network()
                 .setDelay(Duration.ofMillis(networkDelayMillis).toNanos());
-        cluster.call(new Admin.SpreadRanges(keys));
+        List<NodeStatus> nodes = cluster.result(nodesOnceSpread(cluster, metaLeaderOf(cluster)));
 
         assertThat(cluster.status().ranges()).isEqualTo(RANGES);
-        assertThat(cluster.status().nodes())
+        assertThat(nodes)
+                .hasSize(40)
                 .allSatisfy(node -> assertThat(node.replicas()).isBetween(32, 64))
                 .allSatisfy(node -> assertThat(node.leases()).isBetween(8, 28));
+    }
+
+    @Test
+    void spreadingMakesUpForLeasesThatWereLostInItsLastStep() {
+        TestCluster cluster = TestCluster.of(8);
+        TestNode leader = metaLeaderOf(cluster);
+        TestNode stalled = cluster.withId(8);
+        CompletableFuture<List<NodeStatus>> nodes = nodesOnceSpread(cluster, leader);
+        while (cluster.status().ranges() < RANGES / 8) {
+            assertThat(nodes).isNotDone();
+        }
+        stalled.freeze(Duration.ofMillis(1500));
+
+        assertThat(cluster.result(nodes))
+                .hasSize(8)
+                .allSatisfy(node -> assertThat(node.leases()).isBetween(40, 140));
+    }
+
+    private static TestNode metaLeaderOf(TestCluster cluster) {
+        return cluster.withId(cluster.status().metaLeader());
+    }
+
+    /** Both calls are made in the leader's process. A slow network's stalls outlast a lease, so one could come between them. */
+    private CompletableFuture<List<NodeStatus>> nodesOnceSpread(TestCluster cluster, TestNode leader) {
+        Cluster agent = cluster.result(leader.node.cluster());
+        return CompletableFuture.completedFuture(new Admin.SpreadRanges(keys))
+                .thenComposeAsync(agent::callLeader, agent.loop())
+                .thenCompose(_ -> agent.callLeader(new Admin.ListNodes()))
+                .thenApply(Admin.Nodes::nodes);
     }
 
     @Test
