@@ -8,9 +8,12 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,9 +56,16 @@ class LargeLoadTest extends ClusterFixture {
         cluster.set("restore.rate", "64KiB");
         List<JobInfo> jobs = List.of(start("a/", replace), start("b/", replace));
 
-        while (!jobs.stream().allMatch(job -> cluster.show(job).state().isFinal())) {
-            assertAWriteIsSaved(10);
+        List<Long> writes = new ArrayList<>();
+        while (jobs.stream().noneMatch(job -> cluster.show(job).state().isFinal())) {
+            cluster.load(1, 10);
+            writes.add(now());
+            pass(1);
+            assertSavedIfOlder(writes, Duration.ofSeconds(9));
         }
+        // Only the writes of the last seconds share a round with the rows that have just opened.
+        assertThat(writes).hasSizeGreaterThan(10);
+        assertSavedIfOlder(writes, ContinuousBackup.PERIOD.plusSeconds(2));
         jobs.forEach(cluster::completed);
         // The rows take as long to save as they took to load, and not the 400 s of export.rate.
         assertThat(savedAt(assertAWriteIsSaved(40))).isEqualTo(cluster.contents());
@@ -134,6 +144,12 @@ class LargeLoadTest extends ClusterFixture {
         pass(withinSeconds);
         assertThat(archive.list().getLast().asOf()).isGreaterThanOrEqualTo(written);
         return written;
+    }
+
+    private void assertSavedIfOlder(List<Long> writes, Duration age) {
+        long due = now() - age.toNanos();
+        long saved = archive.list().getLast().asOf();
+        assertThat(writes).noneMatch(written -> written > saved && written <= due);
     }
 
     private static List<Version> under(String prefix, List<Version> rows) {
