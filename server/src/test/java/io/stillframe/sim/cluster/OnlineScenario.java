@@ -74,6 +74,10 @@ public final class OnlineScenario {
         simulator.after(FAULTY_PERIOD.toNanos(), heal);
         long healedAtNanos = simulator.nowNanos() + FAULTY_PERIOD.toNanos();
         withholdFiles();
+        if (simulator.chance(0.8)) {
+            // Its lanes would load the few keys before most clients had begun. It is resumed when it is steered.
+            terminal.send(new JobCalls.PauseJob(job.job()));
+        }
         List<Application> users = Application.startAll(world);
         // A feed starts up to a second back, which must not be before the birth.
         simulator.runFor(Duration.ofSeconds(2));
