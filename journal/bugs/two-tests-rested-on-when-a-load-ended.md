@@ -4,7 +4,8 @@
 
 **`OnlineSimulationTest`** asks that its seeds acknowledge a write while the load runs. In seven seeds of eight, the few keys were in before the scenario
 first looked. So most seeds hardly tested what the scenario is for. It now pauses the job as it opens, in four seeds of five, and resumes it later.
-That at once found [a real bug](audit-outvotes-the-replica-with-online-rows.md).
+That at once found [a real bug](audit-outvotes-the-replica-with-online-rows.md). Its two seeds do not catch the planted scan that passes unloaded keys,
+so `OnlineRestoreTest.aScanGoesOnFromTheLoadedKeysOfARangeToItsOthers` does that without a seed.
 
 **`LargeLoadTest`** wrote once in ten seconds until two restores had ended, and wanted each write saved within ten seconds. One write now came just before
 the first restore opened its keys. It shared a round with 800 KB of rows, which took 10 s at the test's `restore.rate`. That is the

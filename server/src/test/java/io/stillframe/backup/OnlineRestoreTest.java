@@ -129,6 +129,16 @@ class OnlineRestoreTest extends ClusterFixture {
     }
 
     @Test
+    void aScanGoesOnFromTheLoadedKeysOfARangeToItsOthers() {
+        servePaused();
+        // The first range then has two pieces, and the read loads only one.
+        restored.call(new Admin.MergeRanges(key(KEYS_PER_RANGE)));
+        get(key(1));
+
+        assertThat(restored.contents()).isEqualTo(saved);
+    }
+
+    @Test
     void whileTheCollectionIsAwayLoadedKeysServeAndOthersAreRefusedForCertain() {
         servePaused();
         get(key(1));
