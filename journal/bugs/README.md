@@ -671,3 +671,4 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Windows line ends cut the options in the environment file](windows-line-ends-cut-the-nodes-options.md)
 - [A part of two ranges overflowed a range loop's stack](a-part-of-two-ranges-overflows-the-stack.md)
 - [A deposed leader refused a load, or called it done](deposed-leader-answers-loads.md)
+- [Two tests rested on when a load ended](two-tests-rested-on-when-a-load-ended.md)
