@@ -11,14 +11,23 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.stillframe.archive.chain.Manifests;
+import io.stillframe.archive.inventory.DamageNotes;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.prune.Eraser;
+import io.stillframe.archive.prune.Pruner;
 import io.stillframe.audit.SpanHasher;
 import io.stillframe.backup.admission.Admission;
 import io.stillframe.backup.admission.Permit;
+import io.stillframe.backup.jobs.run.PhaseRun;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.node.BackupService;
 import io.stillframe.protocol.Codec;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.SealedData;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.storage.Store;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +40,9 @@ class ArchitectureTest {
     /** From the top down. */
     private static final List<List<String>> LAYERS = List.of(
             List.of("node"),
-            List.of("gateway", "console", "backup", "audit", "slow"),
+            List.of("gateway", "console"),
+            List.of("feed", "imports", "repair"),
+            List.of("backup", "audit", "slow"),
             List.of("archive", "meta"),
             List.of("range"),
             List.of("raft", "wal", "storage"),
@@ -41,6 +52,29 @@ class ArchitectureTest {
             List.of("net", "disk", "trace"),
             List.of("runtime", "flow"),
             List.of("protocol"));
+
+    private static final String[] BACKGROUND_WORK = packages(List.of(List.of("backup", "feed", "imports", "repair")));
+
+    /** Single packages, from the top down. */
+    private static final List<String> ARCHIVE = List.of(
+            "archive.copy",
+            "archive",
+            "archive.prune",
+            "archive.verify",
+            "archive.inventory",
+            "archive.read",
+            "archive.chain",
+            "archive.log",
+            "archive.format",
+            "archive.destination");
+
+    private static final List<String> JOBS = List.of(
+            "backup.jobs",
+            "backup.jobs.load",
+            "backup.jobs.save",
+            "backup.jobs.run",
+            "backup.jobs.ledger",
+            "backup.jobs.state");
 
     /** The audit has a pace of its own, and the rule below keeps it out of the export queue. */
     @Test
@@ -57,7 +91,9 @@ class ArchitectureTest {
     void backupsCannotOpenSnapshotsOfTheirOwn() {
         noClasses()
                 .that()
-                .resideInAPackage("io.stillframe.backup..")
+                .resideInAnyPackage(BACKGROUND_WORK)
+                .or()
+                .belongToAnyOf(BackupService.class)
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Store.class)
@@ -69,7 +105,9 @@ class ArchitectureTest {
     void backupsReportBrokenInvariantsAsSuch() {
         noClasses()
                 .that()
-                .resideInAPackage("io.stillframe.backup..")
+                .resideInAnyPackage(BACKGROUND_WORK)
+                .or()
+                .belongToAnyOf(BackupService.class)
                 .should()
                 .callConstructorWhere(target(owner(assignableTo(IllegalStateException.class))))
                 .check(PRODUCT);
@@ -92,10 +130,9 @@ class ArchitectureTest {
         noClasses()
                 .that()
                 .resideOutsideOfPackages(
-                        "io.stillframe.backup",
-                        "io.stillframe.backup.admission",
-                        "io.stillframe.backup.export",
-                        "io.stillframe.backup.feed")
+                        "io.stillframe.backup.admission", "io.stillframe.backup.export", "io.stillframe.feed")
+                .and()
+                .doNotBelongToAnyOf(BackupService.class)
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(Admission.class, Permit.class)
@@ -119,10 +156,11 @@ class ArchitectureTest {
     /** It may lag by a whole outage. See journal/time-after-an-outage.md before adding a class. */
     @Test
     void fewClassesReadTheRoughClock() {
-        String keepingTime = "ClusterClock|Timelines|Timekeeper|Company|RangeHost|Outbox|Reporter|LeaderCalls|Node";
+        String keepingTime =
+                "ClusterClock|Timelines|Timekeeper|IsolationCheck|RangeHost|Outbox|Reporter|LeaderCalls|Node";
         String delayed = "Agent|ChangeReader|Inquiries|Recovery|RightsLease|SpanCheck|Transaction|UnloadedKeys";
         String reporting = "DamageRepair|DifferingReplicas|ReplicaAudit|HeldLeases|WaitingRoom|FrontDoor|LoopParts";
-        String repairing = "BackupService|BuildingSite";
+        String repairing = "BackupService|RangeRebuild";
         noClasses()
                 .that()
                 .haveNameNotMatching(
@@ -152,20 +190,37 @@ class ArchitectureTest {
     }
 
     @Test
-    void aCollectionRestsOnItsFormatAndThatOnItsDestination() {
+    void collectionsAndJobsAreLayeredWithin() {
+        for (List<String> order : List.of(ARCHIVE, JOBS)) {
+            String[] names = order.stream().map(name -> "io.stillframe." + name).toArray(String[]::new);
+            for (int layer = 1; layer < names.length; layer++) {
+                noClasses()
+                        .that()
+                        .resideInAPackage(names[layer])
+                        .should()
+                        .dependOnClassesThat()
+                        .resideInAnyPackage(Arrays.copyOf(names, layer))
+                        .check(PRODUCT);
+            }
+        }
+    }
+
+    /** These are public only for the packages beside theirs. */
+    @Test
+    void collectionsAndJobsKeepTheirInsidesToThemselves() {
         noClasses()
                 .that()
-                .resideInAPackage("io.stillframe.archive.*")
+                .resideOutsideOfPackage("io.stillframe.archive..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("io.stillframe.archive")
+                .belongToAnyOf(Inventory.class, DamageNotes.class, Manifests.class, Eraser.class, Pruner.class)
                 .check(PRODUCT);
         noClasses()
                 .that()
-                .resideInAPackage("io.stillframe.archive.destination")
+                .resideOutsideOfPackage("io.stillframe.backup.jobs..")
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("io.stillframe.archive.format")
+                .belongToAnyOf(JobStore.class, PhaseRun.class)
                 .check(PRODUCT);
     }
 

@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Contents;
 import io.stillframe.archive.Ownership;
-import io.stillframe.archive.Period;
-import io.stillframe.archive.Proof;
-import io.stillframe.archive.Verification;
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.KeyCommand;
 import io.stillframe.archive.format.KeySource;
+import io.stillframe.archive.verify.Proof;
+import io.stillframe.archive.verify.Verification;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobCalls.CreateBackup;
 import io.stillframe.backup.api.JobInfo;

@@ -1,8 +1,8 @@
 package io.stillframe.cli;
 
-import io.stillframe.archive.Period;
-import io.stillframe.archive.Standing;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.inventory.Standing;
 import io.stillframe.cli.ListBackupsCommand.Backup;
 import io.stillframe.cli.ListBackupsCommand.Listed;
 import io.stillframe.protocol.Timestamps;

@@ -1,14 +1,14 @@
 package io.stillframe.cli;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Copier;
-import io.stillframe.archive.CopyRetention;
 import io.stillframe.archive.KeyChange;
-import io.stillframe.archive.Tiers;
+import io.stillframe.archive.copy.Copier;
+import io.stillframe.archive.copy.CopyRetention;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.KeySource;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.prune.Tiers;
 import io.stillframe.protocol.Timestamp;
 import io.stillframe.protocol.Timestamps;
 import java.security.SecureRandom;

@@ -4,7 +4,7 @@ import static io.stillframe.runtime.Futures.await;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;

@@ -1,7 +1,7 @@
 package io.stillframe.cli;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.backup.api.JobCalls.StartFingerprint;
 import io.stillframe.backup.api.JobInfo;

@@ -3,7 +3,7 @@ package io.stillframe.cli;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Merge;
 import io.stillframe.archive.MergeRun;
-import io.stillframe.archive.Merges;
+import io.stillframe.archive.MergedFulls;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.protocol.Timestamp;
@@ -65,7 +65,7 @@ final class MergeCommand extends BackupCommands.OnCollection {
         String owner = null;
         while (true) {
             try {
-                Merges.Start start = archive.merges().beginFor(owner, time, part.count(), now(), random);
+                MergedFulls.Start start = archive.merges().beginFor(owner, time, part.count(), now(), random);
                 time = start.asOf();
                 owner = start.clusterId();
                 Merge merge = start.merge();

@@ -1,7 +1,7 @@
 package io.stillframe.cli;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;

@@ -11,7 +11,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -88,25 +88,25 @@ final class Remote implements AutoCloseable {
         return persist(call, RETRY_TIME, () -> caller.wayTo(Futures.await(lookUp()), CALL_TIMEOUT));
     }
 
-    private <R> R persist(Call<R> call, Duration retryTime, Supplier<Errand.Way> findWay) {
-        Errand<R> errand = new Errand<>(call);
+    private <R> R persist(Call<R> call, Duration retryTime, Supplier<CallAttempts.Way> findWay) {
+        CallAttempts<R> attempts = new CallAttempts<>(call);
         Polling sinceFirstFailure = null;
         while (true) {
-            Errand.Way way = null;
+            CallAttempts.Way way = null;
             try {
                 way = findWay.get();
-                R reply = Futures.await(errand.attempt(way));
+                R reply = Futures.await(attempts.attempt(way));
                 hasChangedSomething |= call instanceof Directive<R> directive && !directive.dryRun();
                 return reply;
             } catch (StillframeException e) {
                 lastFailed = chosen == null ? lastFailed : chosen;
                 chosen = null;
                 sinceFirstFailure = sinceFirstFailure == null ? new Polling() : sinceFirstFailure;
-                boolean outOfTime = errand.isInDoubt()
+                boolean outOfTime = attempts.isInDoubt()
                         ? sinceFirstFailure.hasLasted(DOUBT_TIME)
                         : way == null || sinceFirstFailure.hasLasted(retryTime);
-                if (outOfTime || !errand.isWorthRepeating(e)) {
-                    throw errand.giveUp(hasChangedSomething ? afterAChange(e) : e);
+                if (outOfTime || !attempts.isWorthRepeating(e)) {
+                    throw attempts.giveUp(hasChangedSomething ? afterAChange(e) : e);
                 }
                 Futures.await(Futures.delay(loop, RETRY_PAUSE));
             }

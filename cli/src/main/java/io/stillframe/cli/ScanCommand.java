@@ -2,7 +2,7 @@ package io.stillframe.cli;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Direction;

@@ -1,8 +1,8 @@
 package io.stillframe.cli;
 
-import io.stillframe.archive.CopyRetention;
-import io.stillframe.archive.Tiers;
+import io.stillframe.archive.copy.CopyRetention;
 import io.stillframe.archive.format.KeySource;
+import io.stillframe.archive.prune.Tiers;
 import io.stillframe.backup.api.DrillReport;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;

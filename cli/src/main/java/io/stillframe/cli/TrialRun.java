@@ -3,7 +3,7 @@ package io.stillframe.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.KeyCommand;
 import io.stillframe.archive.format.KeySource;
@@ -13,7 +13,7 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.drill.Drill;
 import io.stillframe.backup.drill.Trial;
 import io.stillframe.backup.drill.TrialProcess;
-import io.stillframe.backup.jobs.Job;
+import io.stillframe.backup.jobs.state.Job;
 import io.stillframe.meta.Admin;
 import io.stillframe.node.NodeOptions;
 import io.stillframe.node.NodeProcess;

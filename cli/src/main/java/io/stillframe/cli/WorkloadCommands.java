@@ -1,7 +1,7 @@
 package io.stillframe.cli;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.meta.Admin;
 import io.stillframe.net.Addresses;
 import io.stillframe.net.Tls;

@@ -17,7 +17,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
-import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -287,12 +287,13 @@ public final class AsyncClient implements AutoCloseable {
 
     /** Makes a control call, once, to the first of the configured nodes that can be reached. */
     public <R> CompletableFuture<R> call(Call<R> call, Duration timeout) {
-        return onLoop(attachment -> Errand.once(call, attachment.control().wayTo(attachment.addresses(), timeout)));
+        return onLoop(
+                attachment -> CallAttempts.once(call, attachment.control().wayTo(attachment.addresses(), timeout)));
     }
 
     /** Makes a control call, once, to one node. */
     public <R> CompletableFuture<R> call(String address, Call<R> call, Duration timeout) {
-        return onLoop(attachment -> Errand.once(call, attachment.control().wayTo(List.of(address), timeout)));
+        return onLoop(attachment -> CallAttempts.once(call, attachment.control().wayTo(List.of(address), timeout)));
     }
 
     /**

@@ -91,9 +91,9 @@ public final class RpcCaller implements AutoCloseable {
         return pending.result;
     }
 
-    /** The way of {@link #callAny}, for an {@link Errand}. */
-    public Errand.Way wayTo(List<String> addresses, Duration timeout) {
-        return new Errand.Way() {
+    /** The way of {@link #callAny}, for a {@link CallAttempts}. */
+    public CallAttempts.Way wayTo(List<String> addresses, Duration timeout) {
+        return new CallAttempts.Way() {
             @Override
             public <T> CompletableFuture<T> send(Call<T> call) {
                 return callAny(addresses, call, timeout);

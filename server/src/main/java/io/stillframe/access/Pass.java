@@ -259,7 +259,7 @@ public final class Pass {
         return Futures.attempt(() -> bearer instanceof NamedUser user
                         && require(user, action, objection).isConfined()
                 ? Futures.attempt(work)
-                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Blinds.screen(failure)))
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(KeyRedactor.screen(failure)))
                 : work.get());
     }
 
@@ -303,13 +303,13 @@ public final class Pass {
         } catch (StillframeException refusal) {
             return new Response.Failure(refusal.code(), refusal.getMessage());
         }
-        Blinds blinds = blindsOf(user);
-        return blinds.readable().isAll() ? response : blinds.screen(request, response);
+        KeyRedactor redactor = blindsOf(user);
+        return redactor.readable().isAll() ? response : redactor.screen(request, response);
     }
 
-    private Blinds blindsOf(NamedUser user) {
+    private KeyRedactor blindsOf(NamedUser user) {
         Rights rights = guard.rightsOf(user.name());
-        return new Blinds(rights == null ? KeySet.NONE : rights.readable());
+        return new KeyRedactor(rights == null ? KeySet.NONE : rights.readable());
     }
 
     private Rights require(NamedUser user, String action, Function<Rights, @Nullable String> objection) {

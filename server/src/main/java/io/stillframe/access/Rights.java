@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a named user may do. An objection goes on from "user NAME ", and names only keys that the user has sent. */
 record Rights(Role role, KeySet readable, KeySet writable) {
-    /** Their answers have no keys, or none once {@link Blinds} has dealt with them. */
+    /** Their answers have no keys, or none once {@link KeyRedactor} has dealt with them. */
     private static final Set<String> CALLS_OF_ALL_CLIENTS = Set.of(
             "Describe",
             "FindLeaders",

@@ -1,9 +1,13 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Manifests;
+import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Destinations;
-import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.Mounts;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
@@ -13,7 +17,6 @@ import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Fingerprint;
-import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
@@ -22,11 +25,27 @@ import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.PieceLists;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.format.SectionsAhead;
 import io.stillframe.archive.format.SuccessorClaims;
 import io.stillframe.archive.format.VersionSource;
+import io.stillframe.archive.inventory.BeyondTheLog;
+import io.stillframe.archive.inventory.CatalogNames;
+import io.stillframe.archive.inventory.ChainChooser;
+import io.stillframe.archive.inventory.DamageNotes;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.LogFromManifests;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.log.CollectionLog;
+import io.stillframe.archive.prune.Eraser;
+import io.stillframe.archive.read.LiveKeys;
+import io.stillframe.archive.read.ReadAheadShares;
+import io.stillframe.archive.read.RestoreSlice;
+import io.stillframe.archive.read.SharedReads;
+import io.stillframe.archive.read.Slicer;
+import io.stillframe.archive.verify.Verification;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -42,7 +61,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +74,9 @@ public final class Archive implements AutoCloseable {
     private final Keyring keys;
     private final Manifests manifests;
     private final DataFiles files;
-    private final Holds holds;
+    private final ReaderHolds holds;
     private final Inventory inventory;
-    private final Judge judge;
+    private final ChainChooser judge;
     private final Eraser eraser;
     private final Ownership ownership;
     private final Deletions deletions;
@@ -80,13 +98,13 @@ public final class Archive implements AutoCloseable {
         keys = new Keyring(key, log);
         manifests = new Manifests(destination, keys);
         files = new DataFiles(destination, keys);
-        holds = new Holds(destination);
+        holds = new ReaderHolds(destination);
         inventory = new Inventory(
                 log,
                 manifests,
-                new Importer(destination, log, identities, manifests, keys),
+                new LogFromManifests(destination, log, identities, manifests, keys),
                 new CatalogNames(destination));
-        judge = new Judge(inventory);
+        judge = new ChainChooser(inventory);
         eraser = new Eraser(destination, inventory, manifests, files);
         ownership = new Ownership(identities, keys, inventory, eraser, upgraded);
         emptyRounds = new EmptyRounds(destination, keys, inventory, files, eraser);
@@ -116,8 +134,8 @@ public final class Archive implements AutoCloseable {
         return new Lineage(this, keys, judge.lookingFurther(null), files);
     }
 
-    public Merges merges() {
-        return new Merges(this, destination, keys, inventory);
+    public MergedFulls merges() {
+        return new MergedFulls(this, destination, keys, inventory);
     }
 
     public Loans loans() {
@@ -154,12 +172,7 @@ public final class Archive implements AutoCloseable {
 
     /** False where no backup or schedule has ever been started, as under the mount point of a share that is not mounted. */
     public boolean exists() {
-        return exists(destination);
-    }
-
-    private static boolean exists(Destination destination) {
-        return Stream.of(Layout.IDENTITY, Layout.LOG, Layout.MANIFESTS, Layout.DATA)
-                .anyMatch(folder -> !destination.listFirst(folder).isEmpty());
+        return Mounts.exists(destination);
     }
 
     public void requireExists() {
@@ -430,13 +443,7 @@ public final class Archive implements AutoCloseable {
     }
 
     void requireMounted() {
-        requireMounted(destination);
-    }
-
-    static void requireMounted(Destination destination) {
-        if (!exists(destination)) {
-            throw new ArchiveException("the collection has vanished. Check that its share is mounted", true, null);
-        }
+        Mounts.requireMounted(destination);
     }
 
     Scope chainsFrom(String clusterId, long asOf) {
@@ -448,7 +455,7 @@ public final class Archive implements AutoCloseable {
         return inventory.view(scope);
     }
 
-    BackupSummary listed(String id) {
+    public BackupSummary listed(String id) {
         Manifest backup = manifests.get(id);
         if (!inventory.snapshot(Scope.since(backup.asOf())).lists(id)) {
             throw Manifests.noSuchBackup(id);
@@ -456,28 +463,28 @@ public final class Archive implements AutoCloseable {
         return manifests.summaryOf(backup);
     }
 
-    Destination destination() {
+    public Destination destination() {
         return destination;
     }
 
-    Inventory inventory() {
+    public Inventory inventory() {
         return inventory;
     }
 
-    Eraser eraser() {
+    public Eraser eraser() {
         return eraser;
     }
 
-    DataFiles files() {
+    public DataFiles files() {
         return files;
     }
 
-    DamageNotes notes() {
+    public DamageNotes notes() {
         return inventory.notes();
     }
 
-    Checks checks() {
-        return new Checks(this, destination, keys, inventory);
+    BackupChecks checks() {
+        return new BackupChecks(this, destination, keys, inventory);
     }
 
     Publisher publisher(BackupSpec spec, boolean inChain) {

@@ -1,9 +1,20 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.ChainOutline;
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Cover;
+import io.stillframe.archive.chain.Manifests;
+import io.stillframe.archive.chain.Parents;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Keyring;
-import java.time.Duration;
+import io.stillframe.archive.inventory.DamageNotes;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Purpose;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.Standing;
+import io.stillframe.archive.inventory.View;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -11,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Which times a cluster's backups cover, and so where its next one starts. The rules of {@link Archive} apply. */
 public final class Coverage {
-    /** How far a schedule looks back beyond its retained history or its last fold, for gaps and for rounds. */
-    static final long RECENT_NANOS = Duration.ofDays(2).toNanos();
 
     private final Archive archive;
     private final Keyring keys;
@@ -101,17 +110,17 @@ public final class Coverage {
 
     /** The backups of at least the last days before the time, at a cost that does not grow with the collection. */
     public Contents recentContents(String clusterId, long time) {
-        return archive.freshView(archive.chainsFrom(clusterId, time - RECENT_NANOS))
+        return archive.freshView(archive.chainsFrom(clusterId, time - Scope.RECENT_NANOS))
                 .contents();
     }
 
     /** Whether the cluster has a chain to the time that this key can extend. It reads its newest manifests anew. */
     public boolean covers(String clusterId, long timestamp) {
-        Supplier<@Nullable Route> search = () -> inventory
+        Supplier<@Nullable ChainOutline> search = () -> inventory
                 .view(archive.chainsFrom(clusterId, timestamp))
                 .fitFor(Purpose.READING)
                 .chainTo(clusterId, keys.encrypts(), timestamp);
-        Route remembered = search.get();
+        ChainOutline remembered = search.get();
         if (remembered == null) {
             return false;
         }
@@ -125,7 +134,7 @@ public final class Coverage {
     }
 
     private Parents parents(String clusterId, long oldestRetained, long heldFrom) {
-        View view = archive.freshView(archive.chainsFrom(clusterId, oldestRetained - RECENT_NANOS));
+        View view = archive.freshView(archive.chainsFrom(clusterId, oldestRetained - Scope.RECENT_NANOS));
         return new Parents(view.dependable(), keys, view.contents().mayHeal() ? heldFrom : 0);
     }
 }

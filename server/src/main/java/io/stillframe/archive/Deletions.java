@@ -1,13 +1,31 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.chain.ChainOutline;
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Manifests;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFiles;
-import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.MergeId;
+import io.stillframe.archive.format.ReaderHolds;
+import io.stillframe.archive.inventory.BeyondTheLog;
+import io.stillframe.archive.inventory.CollectionState;
+import io.stillframe.archive.inventory.Descent;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.prune.Eraser;
+import io.stillframe.archive.prune.Evidence;
+import io.stillframe.archive.prune.FoldedRounds;
+import io.stillframe.archive.prune.NamedDeletion;
+import io.stillframe.archive.prune.Pins;
+import io.stillframe.archive.prune.Pruner;
+import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.Surplus;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +47,7 @@ public final class Deletions {
     private final Keyring keys;
     private final Inventory inventory;
     private final DataFiles files;
-    private final Holds holds;
+    private final ReaderHolds holds;
     private final Eraser eraser;
     private final DroppedWrites droppedWrites;
 
@@ -42,7 +60,7 @@ public final class Deletions {
             Keyring keys,
             Inventory inventory,
             DataFiles files,
-            Holds holds,
+            ReaderHolds holds,
             Eraser eraser) {
         this.archive = archive;
         this.destination = destination;
@@ -79,7 +97,7 @@ public final class Deletions {
     }
 
     /** Those of the {@linkplain Descent#forks forks} after which this collection has no write. */
-    Map<String, Long> withoutDroppedWrites(Map<String, Long> forks, View all) {
+    public Map<String, Long> withoutDroppedWrites(Map<String, Long> forks, View all) {
         return forks.entrySet().stream()
                 .filter(fork -> !droppedWrites.areIn(all, fork.getKey(), fork.getValue()))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
@@ -90,7 +108,7 @@ public final class Deletions {
     }
 
     /** What readers have asked to be kept. The clock may be fast, so a hold ends only once some backup is later too. */
-    public List<Holds.Hold> holds(long now) {
+    public List<ReaderHolds.Hold> holds(long now) {
         return holds.live(Math.min(now, inventory.newestTime()));
     }
 
@@ -101,7 +119,7 @@ public final class Deletions {
     /** Deletes backups, unless another needs one of them or a reader {@linkplain #holds holds} one. It finishes an attempt that was interrupted. */
     public void delete(Set<String> ids, long now, Executor executor) {
         inventory.manifests().forget();
-        Snapshot before = inventory.snapshot(Scope.ALL);
+        CollectionState before = inventory.snapshot(Scope.ALL);
         Set<String> known = before.ids();
         known.addAll(before.entry().erasing());
         ids.stream().filter(id -> !known.contains(id)).sorted().findFirst().ifPresent(id -> {
@@ -129,7 +147,7 @@ public final class Deletions {
             }
             for (String id : evidence.wanted()) {
                 ReadBack reading = readBack(id);
-                ReadBack.require(id, () -> reading.checkAll(executor));
+                Evidence.require(id, () -> reading.checkAll(executor));
             }
             read.addAll(evidence.wanted());
         }
@@ -137,7 +155,7 @@ public final class Deletions {
 
     public ReadBack readBack(String id) {
         Manifest backup = inventory.manifests().get(id);
-        Route alone = new Route(List.of(inventory.manifests().summaryOf(backup)), backup.asOf());
+        ChainOutline alone = new ChainOutline(List.of(inventory.manifests().summaryOf(backup)), backup.asOf());
         return new ReadBack(archive.merges(), files.forChecking(backup), new Chain(alone, _ -> backup));
     }
 
@@ -150,7 +168,7 @@ public final class Deletions {
         List<String> folded = !mayDelete
                 ? List.of()
                 : new FoldedRounds(destination, keys, holds, eraser, Ownership::mayDelete)
-                        .delete(clusterId, Math.max(0, foldedBy - Coverage.RECENT_NANOS), endedBy, evidence);
+                        .delete(clusterId, Math.max(0, foldedBy - Scope.RECENT_NANOS), endedBy, evidence);
         if (mayDelete && evidence.wanted().isEmpty()) {
             foldedBy = endedBy;
         }

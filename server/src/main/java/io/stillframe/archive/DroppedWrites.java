@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.inventory.View;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

@@ -1,6 +1,7 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.Snapshot.Source;
+import io.stillframe.archive.chain.ChainOutline;
+import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
@@ -14,8 +15,14 @@ import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Positions;
+import io.stillframe.archive.inventory.CatalogNames;
+import io.stillframe.archive.inventory.CollectionState;
+import io.stillframe.archive.inventory.CollectionState.Source;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.archive.log.Entry;
+import io.stillframe.archive.prune.Eraser;
 import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Objects;
@@ -107,9 +114,9 @@ public final class EmptyRounds {
 
     /** The newest entry, if the round may follow it. Of the chain's manifests it reads the full's, and leaves the rest to jobs. */
     private @Nullable Entry checkedEntry(BackupSpec spec, @Nullable String collectionId) {
-        Snapshot now = inventory.snapshot(Scope.chainsFrom(spec.clusterId(), keys.encrypts(), spec.from()));
+        CollectionState now = inventory.snapshot(Scope.chainsFrom(spec.clusterId(), keys.encrypts(), spec.from()));
         Identity identity = now.entry().identity();
-        Route chain = new RestorableTimes(now.backups())
+        ChainOutline chain = new RestorableTimes(now.backups())
                 .without(Set.copyOf(now.entry().suspects()))
                 .without(Set.copyOf(now.entry().leaving()))
                 .chainTo(spec.clusterId(), keys.encrypts(), spec.from());
@@ -135,7 +142,7 @@ public final class EmptyRounds {
         CollectionLog log = inventory.log();
         try {
             destination.requireRightToDelete();
-            Snapshot before = new Snapshot(
+            CollectionState before = new CollectionState(
                     newest,
                     Source.LOG,
                     log.backups(newest, Scope.since(heir.from()).farEnough()),

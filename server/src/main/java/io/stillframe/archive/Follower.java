@@ -1,5 +1,9 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.chain.ChainOutline;
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
@@ -10,7 +14,19 @@ import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.VersionSource;
 import io.stillframe.archive.format.Window;
-import io.stillframe.history.Birth;
+import io.stillframe.archive.inventory.BeyondTheLog;
+import io.stillframe.archive.inventory.ChainChooser;
+import io.stillframe.archive.inventory.CollectionState;
+import io.stillframe.archive.inventory.Descent;
+import io.stillframe.archive.inventory.Handover;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Purpose;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.Standing;
+import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.read.LiveKeys;
+import io.stillframe.archive.read.ReadAheadShares;
+import io.stillframe.archive.read.SharedReads;
 import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Optional;
@@ -24,11 +40,11 @@ public final class Follower {
     private final Archive archive;
     private final Keyring keys;
     private final Inventory inventory;
-    private final Judge judge;
+    private final ChainChooser judge;
     private final DataFiles files;
     private final SharedReads sharedReads;
 
-    Follower(Archive archive, Judge judge, DataFiles files, SharedReads sharedReads) {
+    Follower(Archive archive, ChainChooser judge, DataFiles files, SharedReads sharedReads) {
         this.archive = archive;
         this.inventory = judge.inventory();
         this.keys = inventory.keys();
@@ -113,7 +129,7 @@ public final class Follower {
      */
     public @Nullable Chain following(Search search, int count, long leastAsOf) {
         return judge(search.quick()).chain(archive.chainsFrom(search.clusterId(), search.reached()), view -> {
-            Route all = view.fitFor(search.purposeIn(view)).following(search.clusterId(), search.reached());
+            ChainOutline all = view.fitFor(search.purposeIn(view)).following(search.clusterId(), search.reached());
             return all == null ? null : all.start(count, leastAsOf);
         });
     }
@@ -156,9 +172,9 @@ public final class Follower {
 
     /** Refuses if the next incremental needs another key, or may lack keys. */
     public void requireNextIsOpen(Search search) {
-        Judge.Chosen next = judge(search.quick())
+        ChainChooser.Chosen next = judge(search.quick())
                 .choose(archive.chainsFrom(search.clusterId(), search.reached()), view -> {
-                    Route all = view.fitFor(Purpose.READING).following(search.clusterId(), search.reached());
+                    ChainOutline all = view.fitFor(Purpose.READING).following(search.clusterId(), search.reached());
                     return all == null ? null : all.start(1, 0);
                 });
         if (next != null && !search.acceptsIncomplete()) {
@@ -168,7 +184,7 @@ public final class Follower {
 
     /** Refuses as a restore of the newest state would, by the manifests and the notes. */
     public void requireNewestIsOpen(Search search) {
-        Judge.Chosen newest = judge(search.quick())
+        ChainChooser.Chosen newest = judge(search.quick())
                 .require(
                         archive.chainsFrom(search.clusterId(), search.reached()),
                         view -> view.route(Purpose.READING, null, search.clusterId(), search.quick()));
@@ -204,10 +220,6 @@ public final class Follower {
                         .map(backup -> new Window(backup.asOf(), backup.asOf()));
     }
 
-    /** The successor's state at its birth is that of the birth's source. The configuration is the owner's newest. */
-    public record Handover(
-            String successor, Birth birth, @Nullable Configuration configuration) {}
-
     /** The next step from the cluster's history, as it was at that time, towards the owner's. Empty if that is the same, or does not come from it. */
     public Optional<Handover> handover(String clusterId, long reached) {
         View view = judge.view(Scope.ALL);
@@ -221,7 +233,7 @@ public final class Follower {
 
     /** Refuses if the owner's newest backup needs another key, without which no {@link #handover} shows. */
     public void requireOwnerIsOpen() {
-        Snapshot all = inventory.snapshot(Scope.ALL);
+        CollectionState all = inventory.snapshot(Scope.ALL);
         Identity identity = all.entry().identity();
         all.backups().reversed().stream()
                 .filter(backup -> identity != null && backup.clusterId().equals(identity.cluster()))
@@ -238,7 +250,7 @@ public final class Follower {
             List<BackupSummary> links = view.fitFor(Purpose.FOLLOWING)
                     .line(clusterId, keys.encrypts())
                     .across(after, until);
-            return links.isEmpty() ? null : new Route(links, until);
+            return links.isEmpty() ? null : new ChainOutline(links, until);
         });
         return between != null && !changes(between, after, Span.ALL).hasNext();
     }
@@ -248,7 +260,7 @@ public final class Follower {
         RoundId last = RoundId.parse(ids.getLast());
         // Not the time of the newest of them, which may have replaced a round and reach further.
         Chain chain = judge.reopen(
-                ids, backups -> new Route(backups, last == null ? timeOf(ids.getLast(), backups) : last.asOf()));
+                ids, backups -> new ChainOutline(backups, last == null ? timeOf(ids.getLast(), backups) : last.asOf()));
         // Unlike the round that it replaced, a wider backup has the half-loaded keys of a restore at the round's end.
         if (chain.backups().stream()
                 .anyMatch(backup -> backup.asOf() > chain.asOf()
@@ -281,7 +293,7 @@ public final class Follower {
                         || restored.stream().anyMatch(keys -> keys.contains(version.key())));
     }
 
-    private Judge judge(boolean quick) {
+    private ChainChooser judge(boolean quick) {
         return quick ? judge : judge.lookingFurther(null);
     }
 

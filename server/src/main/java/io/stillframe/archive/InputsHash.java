@@ -1,6 +1,9 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.chain.ChainOutline;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Mounts;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.KeyRefused;
 import io.stillframe.archive.format.StateHash;
@@ -13,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * next one takes its place. One thread at a time may use it.
  */
 final class InputsHash {
-    private final Merges merges;
-    private final Iterator<Route> chains;
+    private final MergedFulls merges;
+    private final Iterator<ChainOutline> chains;
     private final Span span;
     private StateHash.Builder hash = new StateHash.Builder();
     private @Nullable StateReader keys;
 
-    InputsHash(Merges merges, Iterator<Route> chains, Span span) {
+    InputsHash(MergedFulls merges, Iterator<ChainOutline> chains, Span span) {
         this.merges = merges;
         this.chains = chains;
         this.span = span;
@@ -42,7 +45,7 @@ final class InputsHash {
                     throw failure;
                 }
                 // On a share that is away, every file looks missing.
-                Archive.requireMounted(merges.destination);
+                Mounts.requireMounted(merges.destination);
                 keys = null;
             }
         }

@@ -1,5 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.chain.ChainOutline;
+import io.stillframe.archive.chain.Manifests;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupSummary;
@@ -9,6 +12,9 @@ import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.ReadAhead;
 import io.stillframe.archive.format.RestoreNote;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.View;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -36,7 +42,7 @@ record KeyHistory(Archive archive, Inventory inventory, Manifests manifests, Key
         List<BackupSummary> backups = backupsUpTo(chain);
         while (true) {
             try {
-                read(manifests.open(new Route(backups, chain.asOf())), key, action);
+                read(manifests.open(new ChainOutline(backups, chain.asOf())), key, action);
                 return;
             } catch (ArchiveException failure) {
                 List<BackupSummary> present = backupsUpTo(chain);

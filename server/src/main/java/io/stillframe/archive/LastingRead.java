@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.RoundReplaced;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;

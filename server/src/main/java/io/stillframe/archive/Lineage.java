@@ -1,5 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.chain.ChainOutline;
+import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupSummary;
@@ -9,6 +12,11 @@ import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.ReadAhead;
 import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.archive.inventory.ChainChooser;
+import io.stillframe.archive.inventory.Purpose;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.Standing;
+import io.stillframe.archive.inventory.View;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.Iterator;
@@ -30,10 +38,10 @@ public final class Lineage {
 
     private final Archive archive;
     private final Keyring keys;
-    private final Judge judge;
+    private final ChainChooser judge;
     private final DataFiles files;
 
-    Lineage(Archive archive, Keyring keys, Judge judge, DataFiles files) {
+    Lineage(Archive archive, Keyring keys, ChainChooser judge, DataFiles files) {
         this.archive = archive;
         this.keys = keys;
         this.judge = judge;
@@ -52,19 +60,19 @@ public final class Lineage {
         Chain restored = ofRestore(clusterId);
         Chain longer = judge.chain(Scope.ALL, view -> {
             RestorableTimes opened = view.fitFor(Purpose.REACHING_BACK);
-            Route longest = null;
+            ChainOutline longest = null;
             long reach = restored.backups().getFirst().firstRestorable();
             for (BackupSummary full : opened.backupsOf(clusterId).reversed().stream()
                     .filter(BackupSummary::startsChain)
                     .toList()) {
-                Route onward = Objects.requireNonNullElse(
-                        opened.following(clusterId, full.asOf()), new Route(List.of(), full.asOf()));
+                ChainOutline onward = Objects.requireNonNullElse(
+                        opened.following(clusterId, full.asOf()), new ChainOutline(List.of(), full.asOf()));
                 if (reach <= oldest || onward.asOf() < restored.asOf()) {
                     break;
                 }
                 if (full.firstRestorable() < reach) {
                     reach = full.firstRestorable();
-                    longest = new Route(
+                    longest = new ChainOutline(
                             Stream.concat(Stream.of(full), onward.backups().stream())
                                     .toList(),
                             onward.asOf());
@@ -172,7 +180,7 @@ public final class Lineage {
 
     private @Nullable Chain between(String clusterId, long reached, long least, Purpose purpose) {
         return judge.chain(Scope.since(reached), view -> {
-            Route onward = view.fitFor(purpose).following(clusterId, reached);
+            ChainOutline onward = view.fitFor(purpose).following(clusterId, reached);
             return onward == null || onward.asOf() < least ? null : onward;
         });
     }

@@ -1,10 +1,11 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.chain.ChainOutline;
+import io.stillframe.archive.chain.LostMoments;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Backup;
-import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
-import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.CatalogWriter;
 import io.stillframe.archive.format.Configuration;
@@ -12,12 +13,17 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
+import io.stillframe.archive.inventory.CatalogNames;
+import io.stillframe.archive.inventory.CollectionState;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.LoanRules;
+import io.stillframe.archive.inventory.Purpose;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.log.Entry;
 import io.stillframe.history.Birth;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -53,9 +59,10 @@ public final class Loans {
                 .open(view.completed(view.route(Purpose.RESTORING, birth.asOf(), birth.source(), true)));
         view.incomplete().requireNoneIn(lent);
         LostMoments.requireNoneAt(lent, archive.inventory().keys());
-        requireBacked(view, BorrowedId.of(birth), archive.inventory().keys().encrypts());
-        if (lent.withLent().stream().filter(Backup::borrows).count() >= Route.LOANS_MAX) {
-            throw ArchiveException.refused("that state rests on " + Route.LOANS_MAX + " borrowed fulls already");
+        LoanRules.requireBacked(
+                view, BorrowedId.of(birth), archive.inventory().keys().encrypts());
+        if (lent.withLent().stream().filter(Backup::borrows).count() >= ChainOutline.LOANS_MAX) {
+            throw ArchiveException.refused("that state rests on " + ChainOutline.LOANS_MAX + " borrowed fulls already");
         }
         BackupSpec spec =
                 new BackupSpec(id, clusterId, Kind.FULL, 0, birth.at(), List.of(), configuration.withSoundPast(true));
@@ -75,48 +82,13 @@ public final class Loans {
                 .map(Backup::loan);
     }
 
-    /** Rejects a borrowed full that is to be entered after this view of all backups. */
-    static void requireBacked(View view, BorrowedId loan, boolean encrypted) {
-        if (!view.fitFor(Purpose.VOUCHING).coversPartOf(loan.lender(), encrypted, loan.asOf(), loan.asOf())) {
-            view.contents().requireNoneUnreadable();
-            throw new BackupRejected("the log lists no sound backups of cluster " + loan.lender() + " that reach "
-                    + RestorableTimes.describe(loan.asOf()));
-        }
-    }
-
-    /** Refuses a deletion, to be entered after the snapshot, that would take the moment which a remaining full borrows. */
-    static void requireSpared(Snapshot snapshot, Collection<String> going) {
-        if (snapshot.backups().stream().noneMatch(Backup::borrows)) {
-            return;
-        }
-        RestorableTimes staying =
-                new RestorableTimes(snapshot.backups()).backed().without(Set.copyOf(going));
-        for (BackupSummary backup : staying.all()) {
-            if (backup.borrows() && !staying.backs(backup)) {
-                throw ArchiveException.refused("nothing was deleted, because " + describe(backup)
-                        + ", and needs what would go. Delete that one first, once its cluster has a full of its own");
-            }
-        }
-    }
-
-    static String describe(Backup borrowed) {
-        return "backup " + borrowed.id() + " borrows the state of cluster "
-                + borrowed.loan().lender() + " at "
-                + RestorableTimes.describe(borrowed.loan().asOf());
-    }
-
-    static String lost(Backup borrowed) {
-        return describe(borrowed)
-                + ", which can no longer be restored. Replace that cluster's backups from a copy, or take a full backup";
-    }
-
     /**
      * In a third of a {@link Publisher}'s requests, since new writes wait for it. Its files are written after the reading, so
      * whatever erases one takes the entry's number. False if anything else has changed the collection, or is unusual.
      */
-    private boolean tryListing(BackupSpec spec, Snapshot basis, RandomGenerator random) {
+    private boolean tryListing(BackupSpec spec, CollectionState basis, RandomGenerator random) {
         Inventory inventory = archive.inventory();
-        if (basis.source() != Snapshot.Source.LOG
+        if (basis.source() != CollectionState.Source.LOG
                 || basis.lists(spec.id())
                 || basis.entry().erasing().contains(spec.id())) {
             return false;

@@ -1,7 +1,11 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.inventory.CollectionState;
+import io.stillframe.archive.inventory.CollectionState.Source;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.log.Entry;
 import java.util.List;
 import java.util.Set;
@@ -64,7 +68,7 @@ public record ManifestScrub(long reached, List<String> damage) {
                 .toList();
     }
 
-    private static boolean mayNote(Snapshot now, String clusterId) {
+    private static boolean mayNote(CollectionState now, String clusterId) {
         return now.source() == Source.LOG && Ownership.mayDelete(now, clusterId);
     }
 }

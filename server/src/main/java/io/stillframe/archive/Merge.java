@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
@@ -37,13 +38,13 @@ public final class Merge {
 
     record Receipt(List<Piece> pieces) {}
 
-    private final Merges merges;
+    private final MergedFulls merges;
     private final Archive archive;
     private final MergePlan plan;
     private final Chain chain;
     private final LastingRead read;
 
-    Merge(Merges merges, MergePlan plan, Chain chain) {
+    Merge(MergedFulls merges, MergePlan plan, Chain chain) {
         this.merges = merges;
         this.plan = plan;
         this.chain = chain;

@@ -1,5 +1,7 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.read.RestoreSlice;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.util.List;

@@ -23,14 +23,14 @@ public final class MergeRun {
         }
     }
 
-    private final Merges merges;
+    private final MergedFulls merges;
     private final Merge merge;
     private final LongSupplier clock;
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private long renewedAt;
 
     /** The clock gives the time of day as a timestamp. */
-    public MergeRun(Merges merges, Merge merge, LongSupplier clock) {
+    public MergeRun(MergedFulls merges, Merge merge, LongSupplier clock) {
         this.merges = merges;
         this.merge = merge;
         this.clock = clock;
@@ -100,7 +100,7 @@ public final class MergeRun {
 
     private void renewIfDue() {
         long now = clock.getAsLong();
-        if (now - renewedAt >= Merges.RENEW_EVERY.toNanos()) {
+        if (now - renewedAt >= MergedFulls.RENEW_EVERY.toNanos()) {
             merges.renew(merge, now);
             renewedAt = now;
         }

@@ -5,6 +5,9 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.inventory.CollectionState;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Scope;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,12 +33,12 @@ public record OwnerSigns(
     /** Empty if the collection is this cluster's, or nobody's. */
     static Optional<OwnerSigns> read(
             Inventory inventory, String clusterId, long now, BiPredicate<String, String> isJobOf) {
-        Snapshot recent = inventory.snapshot(Scope.since(now - Coverage.RECENT_NANOS));
+        CollectionState recent = inventory.snapshot(Scope.since(now - Scope.RECENT_NANOS));
         Identity identity = recent.entry().identity();
         if (identity == null || identity.owner().equals(clusterId)) {
             return Optional.empty();
         }
-        long since = Math.max(0, Math.min(now, recent.newestTime()) - Coverage.RECENT_NANOS);
+        long since = Math.max(0, Math.min(now, recent.newestTime()) - Scope.RECENT_NANOS);
         List<BackupSummary> listed = recent.backups();
         Set<String> written = new HashSet<>();
         listed.forEach(backup -> written.add(backup.id()));
@@ -59,7 +62,7 @@ public record OwnerSigns(
                 .orElse(0);
         List<String> exports = unfinished.stream()
                 .filter(id ->
-                        isJobOf.test(id, identity.cluster()) && !Layout.startedBefore(id, now - Coverage.RECENT_NANOS))
+                        isJobOf.test(id, identity.cluster()) && !Layout.startedBefore(id, now - Scope.RECENT_NANOS))
                 .toList();
         return Optional.of(new OwnerSigns(
                 identity.owner(),

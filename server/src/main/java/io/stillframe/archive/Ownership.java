@@ -1,6 +1,5 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.Snapshot.Source;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupRejected;
@@ -10,7 +9,12 @@ import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.KeySource;
 import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.inventory.CollectionState;
+import io.stillframe.archive.inventory.CollectionState.Source;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.log.Entry;
+import io.stillframe.archive.prune.Eraser;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -69,7 +73,7 @@ public final class Ownership {
     }
 
     /** Whether the cluster may delete by itself. It waits for a log, and deletes nothing in another's collection. */
-    static boolean mayDelete(Snapshot now, String clusterId) {
+    static boolean mayDelete(CollectionState now, String clusterId) {
         Identity identity = now.entry().identity();
         return now.source() != Source.NO_LOG_YET
                 && (identity == null || identity.owner().equals(clusterId));
@@ -251,7 +255,7 @@ public final class Ownership {
     /** Null if the collection must be read again. */
     private @Nullable String changeInLog(
             long copied, String clusterId, RandomGenerator random, UnaryOperator<Identity> change) {
-        Snapshot now = inventory.head();
+        CollectionState now = inventory.head();
         Entry entry = now.entry();
         if (now.source() == Source.NO_LOG_YET) {
             return null;
@@ -313,7 +317,7 @@ public final class Ownership {
         }
     }
 
-    static ArchiveException wrongKey(Identity identity, Keyring keys) {
+    public static ArchiveException wrongKey(Identity identity, Keyring keys) {
         String given = keys.givenId();
         if (identity.keyId() == null) {
             return ArchiveException.refused(

@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.Block;
@@ -11,6 +12,10 @@ import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.Section;
+import io.stillframe.archive.inventory.ChainChooser;
+import io.stillframe.archive.inventory.Purpose;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.read.SharedReads;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -24,11 +29,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the small parts of a chain in which an online restore reads it out of turn, or goes round its damage. */
 public final class Pieces {
-    private final Judge judge;
+    private final ChainChooser judge;
     private final DataFiles files;
     private final SharedReads sharedReads;
 
-    Pieces(Judge judge, DataFiles files, SharedReads sharedReads) {
+    Pieces(ChainChooser judge, DataFiles files, SharedReads sharedReads) {
         this.judge = judge;
         this.files = files;
         this.sharedReads = sharedReads;
@@ -82,7 +87,7 @@ public final class Pieces {
         }
         String cluster = chain.backups().getFirst().clusterId();
         try {
-            Judge.Chosen other = judge.reaching(chain.asOf(), cluster)
+            ChainChooser.Chosen other = judge.reaching(chain.asOf(), cluster)
                     .require(
                             Scope.ALL,
                             view -> view.knowingDamaged(damaged)

@@ -1,9 +1,11 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Contents;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Footer;
+import io.stillframe.archive.prune.Eraser;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,12 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.Snapshot.Source;
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Manifests;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.Mounts;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
@@ -17,7 +19,16 @@ import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceLists;
 import io.stillframe.archive.format.Section;
+import io.stillframe.archive.inventory.CatalogNames;
+import io.stillframe.archive.inventory.CollectionState;
+import io.stillframe.archive.inventory.CollectionState.Source;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.LoanRules;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.log.Entry;
+import io.stillframe.archive.prune.Eraser;
+import io.stillframe.archive.prune.FileCheck;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -74,7 +85,7 @@ record Publisher(
 
     /** Gives the manifest that won. The check here only spares the collection one that will never count. */
     private Manifest storeManifest(Manifest manifest, RandomGenerator random) {
-        Snapshot before = allowing();
+        CollectionState before = allowing();
         if (inChain && manifest.files() == 0) {
             requireMark(manifest);
         }
@@ -144,7 +155,7 @@ record Publisher(
         boolean checked = false;
         for (int attempts = 0; ; attempts++) {
             Inventory.requirePatience(attempts);
-            Snapshot now = allowing();
+            CollectionState now = allowing();
             Entry next = null;
             if (!now.lists(spec.id())) {
                 boolean whole = now.source() != Source.NO_LOG_YET
@@ -167,14 +178,14 @@ record Publisher(
     }
 
     /** Reads the collection, and refuses unless the backup is listed there or may be. */
-    private Snapshot allowing() {
+    private CollectionState allowing() {
         BorrowedId loan = BorrowedId.parse(spec.id());
         View view = loan != null
                 ? inventory.view(Scope.ALL)
                 : inChain && spec.kind() == Kind.INCREMENTAL
                         ? inventory.view(Scope.chainsFrom(spec.clusterId(), keys.encrypts(), spec.from()))
                         : null;
-        Snapshot now = view == null ? inventory.snapshot(Scope.since(spec.asOf())) : view.snapshot();
+        CollectionState now = view == null ? inventory.snapshot(Scope.since(spec.asOf())) : view.snapshot();
         if (now.lists(spec.id())) {
             return now;
         }
@@ -187,7 +198,7 @@ record Publisher(
             throw deleted();
         }
         if (view != null && loan != null) {
-            Loans.requireBacked(view, loan, keys.encrypts());
+            LoanRules.requireBacked(view, loan, keys.encrypts());
         } else if (view != null
                 && !view.dependable().coversPartOf(spec.clusterId(), keys.encrypts(), spec.from(), spec.asOf())) {
             // One that the store cannot read for now may be what it follows.
@@ -204,9 +215,9 @@ record Publisher(
     private void requireBase(Manifest full) {
         Contents contents =
                 inventory.view(Scope.since(full.asOf()), Set.of(full.id())).contents();
-        String objection = Merges.objection(full.id(), spec.asOf(), contents.backups());
+        String objection = MergedFulls.objection(full.id(), spec.asOf(), contents.backups());
         if (objection != null) {
-            Archive.requireMounted(destination);
+            Mounts.requireMounted(destination);
             contents.requireNoneUnreadable();
             throw new BackupRejected(objection + ". Run the merge again");
         }

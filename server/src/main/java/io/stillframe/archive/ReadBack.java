@@ -2,6 +2,7 @@ package io.stillframe.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Manifest;
@@ -10,6 +11,8 @@ import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.StateHash;
+import io.stillframe.archive.read.RestoreSlice;
+import io.stillframe.archive.read.Slicer;
 import io.stillframe.mvcc.VersionView;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -80,38 +83,17 @@ public final class ReadBack {
         }
     }
 
-    private final Merges merges;
+    private final MergedFulls merges;
     private final DataFiles files;
     private final Chain alone;
     private final Manifest backup;
 
     /** The chain has just the one backup. */
-    ReadBack(Merges merges, DataFiles files, Chain alone) {
+    ReadBack(MergedFulls merges, DataFiles files, Chain alone) {
         this.merges = merges;
         this.alone = alone;
         backup = alone.backups().getFirst();
         this.files = files.of(backup);
-    }
-
-    /** What to tell an operator who waits for a deletion on this backup's word. */
-    public static String refusal(String backupId, @Nullable String damage) {
-        return "nothing was deleted, because backup " + backupId + " cannot be restored: " + damage;
-    }
-
-    /** Runs a check of the backup, and says in a refusal what follows from it. */
-    static void require(String backupId, Runnable check) {
-        try {
-            check.run();
-        } catch (ArchiveException failure) {
-            if (failure.isRetryable()) {
-                throw failure;
-            }
-            throw ArchiveException.refused(
-                    failure.mayPass()
-                            ? "nothing was deleted, because backup " + backupId + " could not be checked: "
-                                    + failure.getMessage()
-                            : refusal(backupId, failure.getMessage()));
-        }
     }
 
     /** Spans that tile the keys from this one on, and several for each reader if the backup is large enough. */

@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.StateHash;
 import io.stillframe.history.Branches;

@@ -1,6 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.VersionSource;
+import io.stillframe.archive.read.ReadAheadShares;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;

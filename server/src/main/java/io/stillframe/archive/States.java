@@ -1,6 +1,11 @@
 package io.stillframe.archive;
 
 import io.stillframe.archive.Archive.State;
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.chain.IncompleteBackups;
+import io.stillframe.archive.chain.LostMoments;
+import io.stillframe.archive.chain.ProvenPast;
+import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.FileFault;
 import io.stillframe.archive.format.BackupSummary;
@@ -10,6 +15,15 @@ import io.stillframe.archive.format.KeyRefused;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.RecordedFingerprints;
+import io.stillframe.archive.inventory.ChainChooser;
+import io.stillframe.archive.inventory.DamageNotes;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Purpose;
+import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.Standing;
+import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.prune.FileCheck;
+import io.stillframe.archive.verify.SectionCheck;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,15 +47,15 @@ public final class States {
 
     private final Archive archive;
     private final Inventory inventory;
-    private final Judge judge;
+    private final ChainChooser judge;
     private final DataFiles files;
     private final int probedFilesMax;
 
-    States(Archive archive, Judge judge, DataFiles files) {
+    States(Archive archive, ChainChooser judge, DataFiles files) {
         this(archive, judge, files, PROBED_FILES_MAX);
     }
 
-    private States(Archive archive, Judge judge, DataFiles files, int probedFilesMax) {
+    private States(Archive archive, ChainChooser judge, DataFiles files, int probedFilesMax) {
         this.probedFilesMax = probedFilesMax;
         this.archive = archive;
         this.inventory = judge.inventory();
@@ -110,7 +124,7 @@ public final class States {
         Long asOf = null;
         while (true) {
             try {
-                Judge.Chosen chosen = chooseWithFiles(asOf, clusterId, Span.ALL, lacking);
+                ChainChooser.Chosen chosen = chooseWithFiles(asOf, clusterId, Span.ALL, lacking);
                 return state(chosen, Span.ALL, acceptsIncomplete);
             } catch (ArchiveException refusal) {
                 if (refusal.mayPass() || refusal instanceof KeyRefused) {
@@ -161,15 +175,15 @@ public final class States {
                         .findFirst();
     }
 
-    private Judge.Chosen chooseWithFiles(@Nullable Long asOf, @Nullable String clusterId, Span span) {
+    private ChainChooser.Chosen chooseWithFiles(@Nullable Long asOf, @Nullable String clusterId, Span span) {
         return chooseWithFiles(asOf, clusterId, span, new HashSet<>());
     }
 
-    private Judge.Chosen chooseWithFiles(
+    private ChainChooser.Chosen chooseWithFiles(
             @Nullable Long asOf, @Nullable String clusterId, Span span, Set<String> lacking) {
-        Judge reaching = judge.reaching(asOf, clusterId);
+        ChainChooser reaching = judge.reaching(asOf, clusterId);
         while (true) {
-            Judge.Chosen chosen = choose(reaching, asOf, clusterId, lacking);
+            ChainChooser.Chosen chosen = choose(reaching, asOf, clusterId, lacking);
             // Without the oldest backup there is neither a way round, nor another time to name.
             String oldest = chosen.view().contents().backups().getFirst().id();
             Optional<String> found = firstLackingFiles(
@@ -183,13 +197,14 @@ public final class States {
         }
     }
 
-    private Judge.Chosen choose(Judge among, @Nullable Long asOf, @Nullable String clusterId, Set<String> lacking) {
+    private ChainChooser.Chosen choose(
+            ChainChooser among, @Nullable Long asOf, @Nullable String clusterId, Set<String> lacking) {
         inventory.manifests().forget();
         return among.require(
                 Scope.ALL, view -> view.knowingDamaged(lacking).route(Purpose.RESTORING, asOf, clusterId, false));
     }
 
-    private State state(Judge.Chosen chosen, Span span, boolean acceptsIncomplete) {
+    private State state(ChainChooser.Chosen chosen, Span span, boolean acceptsIncomplete) {
         List<BackupSummary> links = chosen.chain().route().withLent();
         for (int link = 0; link < links.size() && !acceptsIncomplete; link++) {
             if (chosen.view().has(links.get(link), Standing.DAMAGED_DATA)) {
@@ -200,7 +215,7 @@ public final class States {
     }
 
     /** Refuses a state that earlier releases may have saved wrongly. */
-    private State trusted(Judge.Chosen chosen, boolean acceptsIncomplete) {
+    private State trusted(ChainChooser.Chosen chosen, boolean acceptsIncomplete) {
         Chain chain = chosen.chain();
         IncompleteBackups incomplete = chosen.view().incomplete();
         if (!acceptsIncomplete) {
@@ -214,7 +229,7 @@ public final class States {
         return new State(chain, incomplete.firstIn(chain).isPresent());
     }
 
-    private void recheck(Judge.Chosen chosen, Manifest backup, Span span) {
+    private void recheck(ChainChooser.Chosen chosen, Manifest backup, Span span) {
         String fault;
         try {
             fault = new FileCheck(inventory.destination(), backup.id()).firstFault(files, backup, span);

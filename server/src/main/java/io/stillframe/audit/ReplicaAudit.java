@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares replicas in the background. Each node walks through the ranges that it leads, a page at a time, and has every
- * voter hash that page as of one timestamp. A difference opens an {@link Inquest}, after which a replica that a majority
+ * voter hash that page as of one timestamp. A difference opens a {@link WholeRangeCheck}, after which a replica that a majority
  * contradicts is thrown away and copied again. Inquests, and the {@link FirstComparison} after an upgrade, go first and fast. A
  * schedule that merges its fulls steers the walk, and gets its hashes: see {@link Sampling}.
  */
@@ -97,7 +97,7 @@ public final class ReplicaAudit implements AutoCloseable {
     /** Where the walk is to go on instead. */
     private @Nullable Key wanted;
 
-    private @Nullable Inquest inquest;
+    private @Nullable WholeRangeCheck wholeCheck;
     private boolean closed;
 
     /**
@@ -164,7 +164,7 @@ public final class ReplicaAudit implements AutoCloseable {
 
     /** A step costs a log entry and some calls even for an empty range, so it is charged at least a page. */
     private Duration timeFor(long scannedBytes) {
-        if (inquest != null || firstComparison.next() != null) {
+        if (wholeCheck != null || firstComparison.next() != null) {
             flow.setLimits(URGENT_LEAST_BYTES_PER_SECOND, URGENT_MOST_BYTES_PER_SECOND);
         } else {
             flow.setLimits(LEAST_BYTES_PER_SECOND, cluster.settings().get(Setting.CHECK_RATE));
@@ -175,8 +175,8 @@ public final class ReplicaAudit implements AutoCloseable {
 
     /** Gives the bytes that this node scanned. */
     private CompletableFuture<Long> compareNextPage() {
-        if (inquest != null) {
-            return goOn(inquest, ranges.nextLease(inquest.lead));
+        if (wholeCheck != null) {
+            return goOn(wholeCheck, ranges.nextLease(wholeCheck.lead));
         }
         Span uncompared = firstComparison.next();
         if (uncompared != null) {
@@ -200,7 +200,7 @@ public final class ReplicaAudit implements AutoCloseable {
                                 page.span(), asOf, requireNonNull(page.hashes().get(cluster.nodeId()))));
                     } else {
                         sampling.passOver(span);
-                        inquest = failure == null && page.differs() ? new Inquest(page, PAGE_BYTES) : null;
+                        wholeCheck = failure == null && page.differs() ? new WholeRangeCheck(page, PAGE_BYTES) : null;
                     }
                 })
                 .thenApply(ComparedPage::scannedBytes);
@@ -219,7 +219,7 @@ public final class ReplicaAudit implements AutoCloseable {
         return compare(range, range.span().withStart(start), leases.timestamp(), PAGE_BYTES)
                 .thenApply(page -> {
                     next = page.span().end();
-                    inquest = page.differs() ? new Inquest(page, PAGE_BYTES) : null;
+                    wholeCheck = page.differs() ? new WholeRangeCheck(page, PAGE_BYTES) : null;
                     return page.scannedBytes();
                 });
     }
@@ -237,7 +237,7 @@ public final class ReplicaAudit implements AutoCloseable {
                     if (passed) {
                         firstComparison.onCompared(page.span());
                     } else if (failure == null && page.differs()) {
-                        inquest = new Inquest(page, PAGE_BYTES);
+                        wholeCheck = new WholeRangeCheck(page, PAGE_BYTES);
                     }
                 })
                 .thenApply(ComparedPage::scannedBytes);
@@ -318,9 +318,9 @@ public final class ReplicaAudit implements AutoCloseable {
         return page;
     }
 
-    private CompletableFuture<Long> goOn(Inquest open, Ranges.LeaseTime leases) {
+    private CompletableFuture<Long> goOn(WholeRangeCheck open, Ranges.LeaseTime leases) {
         if (!open.range.equals(ledRange(open.lead, leases))) {
-            inquest = null;
+            wholeCheck = null;
             return lookAgain(cluster, open.range, open.lead).thenApply(_ -> 0L);
         }
         return compare(open.range, open.rest(), leases.timestamp(), open.pageBytes())
@@ -331,12 +331,12 @@ public final class ReplicaAudit implements AutoCloseable {
                     if (!open.isOver()) {
                         return completedFuture(page.scannedBytes());
                     }
-                    inquest = null;
+                    wholeCheck = null;
                     return judge(open).thenApply(_ -> page.scannedBytes());
                 });
     }
 
-    private CompletableFuture<?> judge(Inquest ended) {
+    private CompletableFuture<?> judge(WholeRangeCheck ended) {
         if (!ended.hasFoundADifference()) {
             return completedFuture(true);
         }
@@ -354,7 +354,7 @@ public final class ReplicaAudit implements AutoCloseable {
                         cluster, ended.range, ended.wrongAt().lastEntry().getValue()));
     }
 
-    private CompletableFuture<?> report(Inquest ended, int wrong, Collection<Integer> suspects) {
+    private CompletableFuture<?> report(WholeRangeCheck ended, int wrong, Collection<Integer> suspects) {
         return exposure.backupsReadFrom(suspects, ended.range.span())
                 .handle((backups, _) -> new Mismatch(ended.range.id(), wrong, ended.differedAt(), backups))
                 .thenCompose(mismatch -> {
@@ -364,7 +364,7 @@ public final class ReplicaAudit implements AutoCloseable {
     }
 
     /** Copies come from the leader, so a node that is not sound itself first hands its lease to one that is. */
-    private CompletableFuture<?> rebuild(Inquest ended, int wrong) {
+    private CompletableFuture<?> rebuild(WholeRangeCheck ended, int wrong) {
         RangeDescriptor range = ended.range;
         Route current = ranges.route(range.span().start());
         if (current == null || !current.range().equals(range)) {

@@ -2,12 +2,12 @@ package io.stillframe.gateway;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.stillframe.backup.feed.FindFeedStart;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.Delays;
 import io.stillframe.client.ScanPage;
 import io.stillframe.environment.Environment;
+import io.stillframe.feed.FindFeedStart;
 import io.stillframe.protocol.ChangePage;
 import io.stillframe.protocol.Direction;
 import io.stillframe.protocol.ErrorCode;

@@ -3,7 +3,6 @@ package io.stillframe.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.Destinations;
-import io.stillframe.backup.BackupService;
 import io.stillframe.machine.TimeSlice;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ErrorCode;

@@ -1,11 +1,10 @@
 package io.stillframe.node;
 
 import io.stillframe.audit.ReplicaAudit;
-import io.stillframe.backup.BackupService;
-import io.stillframe.backup.feed.ChangeFeed;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Environment;
+import io.stillframe.feed.ChangeFeed;
 import io.stillframe.governor.Governor;
 import io.stillframe.governor.Urgency;
 import io.stillframe.meta.Cluster;

@@ -64,7 +64,7 @@ final class Inquiry {
                             counted.unasked())
                     .thenCombineAsync(
                             jobs,
-                            (waits, ran) -> new Judge(waits.ofNodes(), ran).diagnose(counts, waits.unasked()),
+                            (waits, ran) -> new CauseFinder(waits.ofNodes(), ran).diagnose(counts, waits.unasked()),
                             worker);
         });
     }

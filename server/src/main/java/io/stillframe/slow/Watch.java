@@ -29,7 +29,7 @@ public final class Watch implements AutoCloseable {
     private final Environment environment;
     private final Path dataDirectory;
     private final Recorder recorder = new Recorder(System::nanoTime);
-    private final CompletableFuture<Ledger> ledger = new CompletableFuture<>();
+    private final CompletableFuture<SlowRecords> ledger = new CompletableFuture<>();
     private final Executor answers;
     private volatile Probe.Hardware hardware = new Probe.Hardware("", "");
     private volatile boolean closed;
@@ -56,7 +56,7 @@ public final class Watch implements AutoCloseable {
 
     /** Call it once. */
     public void start(Host node) {
-        Ledger kept = new Ledger(node);
+        SlowRecords kept = new SlowRecords(node);
         ledger.complete(kept);
         Thread.ofPlatform().name("watch").daemon().start(() -> keep(kept));
     }
@@ -89,11 +89,11 @@ public final class Watch implements AutoCloseable {
         closed = true;
     }
 
-    private <R> CompletableFuture<R> ask(Function<Ledger, R> question) {
+    private <R> CompletableFuture<R> ask(Function<SlowRecords, R> question) {
         return ledger.thenApplyAsync(question, answers);
     }
 
-    private void keep(Ledger kept) {
+    private void keep(SlowRecords kept) {
         try (Probe probe = new Probe(dataDirectory)) {
             // The first readings are totals since the start.
             probe.usage(0);

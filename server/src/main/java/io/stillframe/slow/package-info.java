@@ -8,7 +8,7 @@
  *   <tr><td>Note when the node had no core or no heap, and who used the machine</td><td>{@code Probe}, {@code Timeline}</td><td>The watch's</td></tr>
  *   <tr><td>Turn those requests' stages into waits, and add them up by the second</td><td>{@code Waits}, {@code Slot}, {@code History}</td><td>The watch's</td></tr>
  *   <tr><td>Ask all nodes</td><td>{@code Inquiry}</td><td>The jobs' loop</td></tr>
- *   <tr><td>Follow waits to other nodes, and find the backups' share</td><td>{@code Judge}, {@code Machine}</td><td>A worker</td></tr>
+ *   <tr><td>Follow waits to other nodes, and find the backups' share</td><td>{@code CauseFinder}, {@code Machine}</td><td>A worker</td></tr>
  * </table>
  *
  * <p>See {@code journal/why-slow.md}.

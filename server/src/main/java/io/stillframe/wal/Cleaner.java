@@ -17,7 +17,7 @@ final class Cleaner {
     private static final int NEW_BYTES_PER_CARRIED_BYTE = 2;
 
     private final Map<Long, RangeLog> logs;
-    private final Witnesses witnesses;
+    private final PeerPositions witnesses;
     private final NodeNote note;
     private final LogSegments segments;
     private final GroupCommit commits;
@@ -28,7 +28,7 @@ final class Cleaner {
 
     Cleaner(
             Map<Long, RangeLog> logs,
-            Witnesses witnesses,
+            PeerPositions witnesses,
             NodeNote note,
             LogSegments segments,
             GroupCommit commits,

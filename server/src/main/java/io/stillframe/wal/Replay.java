@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replay {
     final Map<Long, LogIndex> indexes = new HashMap<>();
-    final Witnesses witnesses = new Witnesses();
+    final PeerPositions witnesses = new PeerPositions();
     NodeNote note = new NodeNote();
 
     /** The checkpoint's states. Later ones were written by a log that still had the entries below these bases. */

@@ -26,7 +26,7 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     private static final int READ_BYTES_MAX = 1 << 20;
 
     private final Map<Long, RangeLog> logs = new HashMap<>();
-    private final Witnesses witnesses;
+    private final PeerPositions witnesses;
     private final NodeNote note;
     private final @Nullable String skippedDamage;
     private final long skippedBefore;

@@ -8,6 +8,7 @@ import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.archive.log.Entry;
 import java.time.Duration;

@@ -5,6 +5,7 @@ import static io.stillframe.archive.History.incremental;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -107,7 +108,7 @@ class BadDownloadTest {
     void aBackupIsCompletedAndMerged(Spoiling spoiling) {
         withEachAnswerSpoilt(spoiling, archive -> {
             History.backUpExactly(archive, incremental(300, 301), List.of());
-            Merges.Start start = archive.merges().begin(null, 1, 0, new Random(1));
+            MergedFulls.Start start = archive.merges().begin(null, 1, 0, new Random(1));
             new MergeRun(archive.merges(), requireNonNull(start.merge()), () -> 0)
                     .run(MergeRun.Part.WHOLE, Runnable::run, 0, new Random(2), _ -> {});
             assertThat(archive.chain(null).ids()).containsExactly(start.id());

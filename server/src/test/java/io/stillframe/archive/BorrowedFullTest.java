@@ -3,6 +3,9 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.chain.Period;
+import io.stillframe.archive.copy.Copier;
+import io.stillframe.archive.copy.CopyRetention;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -10,7 +13,11 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.CheckedJson;
 import io.stillframe.archive.format.EncryptionKey;
-import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.ReaderHolds;
+import io.stillframe.archive.inventory.Standing;
+import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.prune.Tiers;
+import io.stillframe.archive.verify.Verification;
 import io.stillframe.history.Birth;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
@@ -209,7 +216,7 @@ class BorrowedFullTest {
         for (MemoryDestination place : List.of(owners.destination, far)) {
             assertThatThrownBy(() -> CheckedJson.read(place, Layout.manifestOf(borrowed), 3, Object.class))
                     .hasMessageContaining("newer Stillframe");
-            assertThatThrownBy(() -> CheckedJson.read(place, Holds.loanSignOf(borrowed), 1, Object.class))
+            assertThatThrownBy(() -> CheckedJson.read(place, ReaderHolds.loanSignOf(borrowed), 1, Object.class))
                     .hasMessageContaining("newer Stillframe");
         }
     }

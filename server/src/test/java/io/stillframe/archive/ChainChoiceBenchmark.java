@@ -2,6 +2,9 @@ package io.stillframe.archive;
 
 import static io.stillframe.archive.History.CLUSTER;
 
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Parents;
+import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;
@@ -9,6 +12,10 @@ import io.stillframe.archive.format.Identities;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.prune.Evidence;
+import io.stillframe.archive.prune.FoldedRounds;
+import io.stillframe.archive.prune.Pruner;
+import io.stillframe.archive.prune.Retention;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

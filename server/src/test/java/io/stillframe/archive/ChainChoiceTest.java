@@ -2,6 +2,9 @@ package io.stillframe.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.chain.ChainOutline;
+import io.stillframe.archive.chain.Period;
+import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RestoreNote;
@@ -182,7 +185,7 @@ class ChainChoiceTest {
         return backups.stream().filter(wanted).toList();
     }
 
-    private static List<BackupSummary> linksOf(@Nullable Route chain) {
+    private static List<BackupSummary> linksOf(@Nullable ChainOutline chain) {
         return chain == null ? List.of() : chain.backups();
     }
 }

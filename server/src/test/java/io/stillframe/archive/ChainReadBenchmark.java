@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.DataFileWriter;

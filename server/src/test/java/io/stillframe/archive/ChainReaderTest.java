@@ -3,12 +3,14 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.DirectoryDestination;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.DataFileWriter;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.VersionSource;
+import io.stillframe.archive.read.ReadAheadShares;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;

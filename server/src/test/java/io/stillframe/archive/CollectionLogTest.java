@@ -20,6 +20,7 @@ import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CheckedJson;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Piece;
+import io.stillframe.archive.inventory.Inventory;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

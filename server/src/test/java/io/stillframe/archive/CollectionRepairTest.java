@@ -15,6 +15,7 @@ import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.inventory.DamageNotes;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

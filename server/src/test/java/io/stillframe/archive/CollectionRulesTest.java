@@ -14,6 +14,7 @@ import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
+import io.stillframe.archive.read.RestoreSlice;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;

@@ -5,6 +5,9 @@ import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.chain.Period;
+import io.stillframe.archive.copy.Copier;
+import io.stillframe.archive.copy.CopyRetention;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -15,6 +18,8 @@ import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.prune.Tiers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

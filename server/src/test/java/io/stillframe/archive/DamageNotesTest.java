@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
@@ -14,6 +15,9 @@ import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.Window;
+import io.stillframe.archive.inventory.Inventory;
+import io.stillframe.archive.inventory.Standing;
+import io.stillframe.archive.inventory.View;
 import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Set;

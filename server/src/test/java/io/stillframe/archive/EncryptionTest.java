@@ -9,6 +9,7 @@ import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BlockCodec;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Footer;
+import io.stillframe.archive.verify.Verification;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.io.IOException;

@@ -11,6 +11,7 @@ import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.Positions;
 import io.stillframe.archive.format.Section;
+import io.stillframe.archive.prune.Retention;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Pack;
 import io.stillframe.protocol.Key;
@@ -154,7 +155,7 @@ public final class History {
 
     /** Gives the id of the full of that moment, or of the newest. */
     public static String merge(Archive archive, @Nullable Long asOf, RandomGenerator random) {
-        Merges.Start start = archive.merges().begin(asOf, 1, 0, random, _ -> 1);
+        MergedFulls.Start start = archive.merges().begin(asOf, 1, 0, random, _ -> 1);
         if (start.merge() != null) {
             new MergeRun(archive.merges(), start.merge(), () -> 0)
                     .run(MergeRun.Part.WHOLE, Runnable::run, 0, random, _ -> {});

@@ -11,13 +11,16 @@ import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.EncryptionKey;
-import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
+import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.Tiers;
+import io.stillframe.archive.verify.Proof;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import java.time.Duration;
@@ -227,14 +230,14 @@ class MergeTest {
         history.backUp(archive, History.incremental(300, 400));
 
         assertThat(History.drain(archive.dump(merge(merger, null)))).isEqualTo(history.stateAt(400));
-        assertThat(new Holds(destination).live(0)).isEmpty();
+        assertThat(new ReaderHolds(destination).live(0)).isEmpty();
     }
 
     @Test
     void aMergeThatFailsOnDamageStopsNeitherPruningNorLaterMerges() {
         History.flipABitOf(destination, "full-100");
         assertThatThrownBy(() -> merge(merger, null)).hasMessageContaining("full-100");
-        assertThat(new Holds(destination).live(0)).isEmpty();
+        assertThat(new ReaderHolds(destination).live(0)).isEmpty();
         history.backUp(archive, full(400), History.incremental(400, 500));
 
         assertThat(History.prune(archive, History.CLUSTER, 400)).contains("full-100");
@@ -671,14 +674,14 @@ class MergeTest {
     }
 
     private String merge(Archive with, Long asOf, MergeRun.Part part) {
-        Merges.Start start = begin(with, asOf, part.count());
+        MergedFulls.Start start = begin(with, asOf, part.count());
         if (start.merge() != null) {
             run(with, start.merge(), part);
         }
         return start.id();
     }
 
-    private Merges.Start begin(Archive with, Long asOf, int parts) {
+    private MergedFulls.Start begin(Archive with, Long asOf, int parts) {
         return with.merges().begin(asOf, parts, 0, random, _ -> 1);
     }
 

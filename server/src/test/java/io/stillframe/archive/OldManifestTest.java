@@ -6,11 +6,13 @@ import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.inventory.Inventory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
@@ -9,6 +10,8 @@ import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.Tiers;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branches;

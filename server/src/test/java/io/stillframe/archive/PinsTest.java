@@ -12,8 +12,8 @@ import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CheckedJson;
-import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.archive.format.RoundId;
 import java.util.HashSet;
 import java.util.List;
@@ -155,7 +155,7 @@ class PinsTest {
                         destination,
                         Layout.HOLDS + "/" + destination.list(Layout.HOLDS).getFirst(),
                         1,
-                        Holds.Hold.class))
+                        ReaderHolds.Hold.class))
                 .hasMessageContaining("newer Stillframe");
         assertThat(archive.deletions().holds(0)).isEmpty();
     }

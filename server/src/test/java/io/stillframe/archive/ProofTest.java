@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.archive.verify.Proof;
+import io.stillframe.archive.verify.Verification;
 import org.junit.jupiter.api.Test;
 
 /** Verification finds a version that an export missed, although every checksum is right. */

@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupRejected;
 import io.stillframe.archive.format.BackupSpec;
@@ -10,6 +11,9 @@ import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.Piece;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
+import io.stillframe.archive.inventory.CatalogNames;
+import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.verify.Verification;
 import io.stillframe.protocol.Key;
 import java.util.Arrays;
 import java.util.List;

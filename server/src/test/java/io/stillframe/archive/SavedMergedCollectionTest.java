@@ -3,7 +3,10 @@ package io.stillframe.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.DirectoryDestination;
+import io.stillframe.archive.verify.Verification;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Version;
 import io.stillframe.storage.SavedFiles;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.DirectoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.Kind;

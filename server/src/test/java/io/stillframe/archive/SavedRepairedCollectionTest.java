@@ -3,6 +3,8 @@ package io.stillframe.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.DirectoryDestination;
 import io.stillframe.storage.SavedFiles;
 import java.io.IOException;

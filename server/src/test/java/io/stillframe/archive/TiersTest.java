@@ -4,12 +4,15 @@ import static io.stillframe.archive.History.CLUSTER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.Tiers;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.protocol.Version;

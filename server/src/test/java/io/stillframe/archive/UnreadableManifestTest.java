@@ -3,6 +3,7 @@ package io.stillframe.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -11,6 +12,8 @@ import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.verify.Verification;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;

@@ -3,9 +3,9 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Contents;
 import io.stillframe.archive.MixedCollections;
-import io.stillframe.archive.Period;
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;

@@ -3,7 +3,7 @@ package io.stillframe.backup;
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.archive.Period;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;

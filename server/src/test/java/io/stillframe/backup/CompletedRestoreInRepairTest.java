@@ -17,7 +17,7 @@ import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.backup.api.RepairCalls.Source;
 import io.stillframe.backup.api.ScheduleCalls;
-import io.stillframe.backup.jobs.Phase;
+import io.stillframe.backup.jobs.state.Phase;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;

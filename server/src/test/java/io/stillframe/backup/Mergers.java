@@ -3,7 +3,7 @@ package io.stillframe.backup;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Merge;
 import io.stillframe.archive.MergeRun;
-import io.stillframe.archive.Period;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.sim.Simulator;

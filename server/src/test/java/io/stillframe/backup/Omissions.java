@@ -6,7 +6,7 @@ import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
-import io.stillframe.archive.format.Holds.Hold;
+import io.stillframe.archive.format.ReaderHolds.Hold;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.protocol.Version;
 import java.util.ArrayList;

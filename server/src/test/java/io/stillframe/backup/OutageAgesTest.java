@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;
-import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -141,7 +141,9 @@ class OutageAgesTest extends ClusterFixture {
         standby.untilWaitingFor(standby.startStandby(), "next backup");
         pass(65);
 
-        assertThat(new Holds(destination).live(put())).singleElement().matches(hold -> hold.from() == full.asOf());
+        assertThat(new ReaderHolds(destination).live(put()))
+                .singleElement()
+                .matches(hold -> hold.from() == full.asOf());
     }
 
     @Test
@@ -151,9 +153,9 @@ class OutageAgesTest extends ClusterFixture {
         cluster.completed(cluster.startFull());
         TestCluster target = anotherCluster("b", 3);
         JobInfo restore = target.startRestore(old.asOf(), "");
-        target.until(restore, _ -> !new Holds(destination).live(0).isEmpty());
+        target.until(restore, _ -> !new ReaderHolds(destination).live(0).isEmpty());
 
-        assertThat(new Holds(destination).live(put())).singleElement().matches(hold -> hold.from() == old.asOf());
+        assertThat(new ReaderHolds(destination).live(put())).singleElement().matches(hold -> hold.from() == old.asOf());
     }
 
     @Test

@@ -3,10 +3,10 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.archive.Evidence;
 import io.stillframe.archive.History;
-import io.stillframe.archive.Retention;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.prune.Evidence;
+import io.stillframe.archive.prune.Retention;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package io.stillframe.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.stillframe.archive.Proof;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
+import io.stillframe.archive.verify.Proof;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;

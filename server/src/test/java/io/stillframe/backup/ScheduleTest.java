@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
-import io.stillframe.archive.Period;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;

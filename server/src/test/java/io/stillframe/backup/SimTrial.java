@@ -1,7 +1,7 @@
 package io.stillframe.backup;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.backup.drill.Trial;
 import io.stillframe.backup.drill.Trials;

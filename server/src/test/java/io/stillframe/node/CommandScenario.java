@@ -13,7 +13,7 @@ import io.stillframe.meta.UserCalls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
-import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -182,15 +182,15 @@ public final class CommandScenario {
 
     private void give(Subject subject, Command command) {
         ambush(command.call().getClass().getSimpleName());
-        Errand<?> errand = new Errand<>(command.call());
+        CallAttempts<?> attempts = new CallAttempts<>(command.call());
         // Like the Java client, or like the command line.
         Duration patience = Duration.ofSeconds(simulator.pick(List.of(0, 30, 30)));
         CompletableFuture<?> answer = Futures.retry(
-                loop, patience, Duration.ofMillis(200), errand::isWorthRepeating, () -> errand.attempt(anyWay()));
+                loop, patience, Duration.ofMillis(200), attempts::isWorthRepeating, () -> attempts.attempt(anyWay()));
         simulator.await(command.call().toString(), Duration.ofMinutes(3), answer::isDone);
         simulator.network().watchFrames((_, _) -> {});
         ErrorCode failure =
-                answer.isCompletedExceptionally() ? Futures.codeOf(errand.giveUp(answer.exceptionNow())) : null;
+                answer.isCompletedExceptionally() ? Futures.codeOf(attempts.giveUp(answer.exceptionNow())) : null;
         simulator.log(() -> "ADMIN " + command.call() + ": " + (failure == null ? "done" : failure));
         simulator.count("commands: " + (failure == null ? "done" : failure));
         List<Long> after =
@@ -252,7 +252,7 @@ public final class CommandScenario {
                 () -> caller.askAny(List.of(simulator.pick(cluster.nodes).address), call, Duration.ofSeconds(1))));
     }
 
-    private Errand.Way anyWay() {
+    private CallAttempts.Way anyWay() {
         receiver = simulator.pick(cluster.nodes);
         return caller.wayTo(List.of(receiver.address), Duration.ofMinutes(1));
     }

@@ -14,7 +14,7 @@ import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.range.RangeChange;
-import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -81,7 +81,7 @@ class LateCommandsTest {
             cluster.simulator.network().block(leader.machine, follower.machine);
             leader.freeze(Duration.ofHours(1));
         });
-        Errand.once(split, wayTo(leader));
+        CallAttempts.once(split, wayTo(leader));
         cluster.runFor(PAUSE);
         Admin.ListRanges list = new Admin.ListRanges(Key.EMPTY);
         assertThat(cluster.result(cluster.send(follower, list)).ranges()).hasSize(1);
@@ -97,17 +97,17 @@ class LateCommandsTest {
     void aJobThatMayHaveStartedIsNotReportedAsRefused() {
         form();
         JobCalls.StartFingerprint start = new JobCalls.StartFingerprint(1, JobCalls.NEWEST);
-        Errand<?> errand = new Errand<>(start);
+        CallAttempts<?> attempts = new CallAttempts<>(start);
         whenSent(start, 1, () -> {
             follower.freeze(PAUSE);
             cluster.simulator.after(Duration.ofSeconds(1).toNanos(), follower::kill);
         });
-        failedAttempt(errand, follower);
-        Throwable last = failedAttempt(errand, follower);
+        failedAttempt(attempts, follower);
+        Throwable last = failedAttempt(attempts, follower);
 
         assertThat(cluster.call(new JobCalls.ListJobs()).jobs()).hasSize(1);
         assertThat(Futures.codeOf(last)).isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(errand.giveUp(last)).hasMessageContaining("the job may or may not have started");
+        assertThat(attempts.giveUp(last)).hasMessageContaining("the job may or may not have started");
     }
 
     @Test
@@ -120,7 +120,7 @@ class LateCommandsTest {
                         .filter(node -> node != follower)
                         .forEach(node -> node.freeze(Duration.ofMinutes(1))));
 
-        Throwable failure = failedAttempt(new Errand<>(SHORTEN), follower);
+        Throwable failure = failedAttempt(new CallAttempts<>(SHORTEN), follower);
 
         assertThat(failure).hasMessageContaining("has no leader");
         assertThat(Futures.codeOf(failure)).isEqualTo(ErrorCode.UNKNOWN);
@@ -140,11 +140,11 @@ class LateCommandsTest {
     }
 
     private void undoDuringAPause(Call<?> command, Call<?> undoing) {
-        Errand<?> errand = new Errand<>(command);
+        CallAttempts<?> attempts = new CallAttempts<>(command);
         whenSent(command, 0, () -> follower.freeze(PAUSE));
-        assertThat(errand.isWorthRepeating(failedAttempt(errand, follower))).isTrue();
-        cluster.result(errand.attempt(wayTo(leader)));
-        cluster.result(Errand.once(undoing, wayTo(leader)));
+        assertThat(attempts.isWorthRepeating(failedAttempt(attempts, follower))).isTrue();
+        cluster.result(attempts.attempt(wayTo(leader)));
+        cluster.result(CallAttempts.once(undoing, wayTo(leader)));
         cluster.runFor(PAUSE);
     }
 
@@ -159,13 +159,13 @@ class LateCommandsTest {
         });
     }
 
-    private Throwable failedAttempt(Errand<?> errand, TestNode node) {
-        Throwable failure = catchThrowable(() -> cluster.result(errand.attempt(wayTo(node))));
+    private Throwable failedAttempt(CallAttempts<?> attempts, TestNode node) {
+        Throwable failure = catchThrowable(() -> cluster.result(attempts.attempt(wayTo(node))));
         assertThat(failure).isNotNull();
         return failure;
     }
 
-    private Errand.Way wayTo(TestNode node) {
+    private CallAttempts.Way wayTo(TestNode node) {
         return caller.wayTo(List.of(node.address), Duration.ofMinutes(1));
     }
 

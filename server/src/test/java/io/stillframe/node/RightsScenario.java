@@ -11,7 +11,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
-import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -106,7 +106,7 @@ public final class RightsScenario {
         runForUpTo(Duration.ofSeconds(6));
 
         kept = kept.subList(1, kept.size());
-        CompletableFuture<?> command = Errand.once(
+        CompletableFuture<?> command = CallAttempts.once(
                         leavingOnlyKept(), operator.wayTo(List.of(rest.getFirst().address), Duration.ofSeconds(20)))
                 .whenComplete((changed, failure) -> {
                     simulator.count("changes: " + (failure == null ? "done" : Futures.codeOf(failure)));

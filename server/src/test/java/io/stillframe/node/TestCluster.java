@@ -16,7 +16,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.host.RangeHost;
-import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -103,7 +103,7 @@ final class TestCluster {
 
     /** Sends it with a permit, as the command line does. */
     <R> CompletableFuture<R> command(TestNode to, Call<R> call) {
-        return Errand.once(call, caller.wayTo(List.of(to.address), PATIENCE));
+        return CallAttempts.once(call, caller.wayTo(List.of(to.address), PATIENCE));
     }
 
     <R> R call(Call<R> call) {

@@ -246,7 +246,7 @@ class DiagnosisTest {
             Arrays.setAll(counts, grade -> counts[grade] + own.get(grade));
         }
         SlowCalls.ListWaits call = overTheWire(new SlowCalls.ListWaits(seconds * SECOND, Grades.Cut.among(counts)));
-        return new Judge(
+        return new CauseFinder(
                         Stream.of(one, two)
                                 .collect(Collectors.toMap(
                                         TestNode::nodeId,
@@ -283,7 +283,7 @@ class DiagnosisTest {
 
     private static final class TestNode implements Watch.Host {
         final int id;
-        final Ledger ledger = new Ledger(this);
+        final SlowRecords ledger = new SlowRecords(this);
         final Recorder recorder = new Recorder(() -> 0);
         Probe.Hardware hardware;
         Request request = new Request.Attempt(1, 1, 0, 0, 0, new long[0], put(HOT));

@@ -1,6 +1,6 @@
 package io.stillframe.backup.api;
 
-import io.stillframe.archive.CopyRetention;
+import io.stillframe.archive.copy.CopyRetention;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

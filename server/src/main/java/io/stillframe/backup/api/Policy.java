@@ -1,6 +1,6 @@
 package io.stillframe.backup.api;
 
-import io.stillframe.archive.Tiers;
+import io.stillframe.archive.prune.Tiers;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.stillframe.backup.continuous;
 
 import io.stillframe.archive.format.Fingerprint;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.net.Connection.Role;

@@ -2,12 +2,12 @@ package io.stillframe.backup.continuous;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.archive.Evidence;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.RoundId;
-import io.stillframe.backup.jobs.Borrowing;
-import io.stillframe.backup.jobs.ReadTimes;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.archive.prune.Evidence;
+import io.stillframe.backup.jobs.ledger.ReadTimes;
+import io.stillframe.backup.jobs.save.Borrowing;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.tasks.Crew;
 import io.stillframe.backup.work.Location;

@@ -1,8 +1,8 @@
 package io.stillframe.backup.continuous;
 
 import io.stillframe.archive.format.RoundId;
-import io.stillframe.backup.jobs.ReadTimes;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.ledger.ReadTimes;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.environment.Feature;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

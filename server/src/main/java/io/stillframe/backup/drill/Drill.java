@@ -3,7 +3,7 @@ package io.stillframe.backup.drill;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.backup.api.DrillReport;
 import io.stillframe.meta.NodeStatus;

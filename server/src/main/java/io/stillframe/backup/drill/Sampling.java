@@ -1,8 +1,8 @@
 package io.stillframe.backup.drill;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
-import io.stillframe.archive.RestoreSlice;
+import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.read.RestoreSlice;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
 import java.util.Collections;

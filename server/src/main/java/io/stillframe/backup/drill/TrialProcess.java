@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Destinations;
-import io.stillframe.archive.format.Holds;
 import io.stillframe.archive.format.KeyCommand;
 import io.stillframe.archive.format.KeySource;
+import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.StillframeException;
@@ -94,9 +94,9 @@ public final class TrialProcess implements Trials.Running {
             return;
         }
         try (Destination destination = Destinations.open(uri)) {
-            Holds holds = new Holds(destination);
+            ReaderHolds holds = new ReaderHolds(destination);
             holds.live(0).stream()
-                    .map(Holds.Hold::reader)
+                    .map(ReaderHolds.Hold::reader)
                     .filter(reader -> reader.contains(holdTag))
                     .forEach(reader -> {
                         holds.expire(reader);

@@ -1,6 +1,12 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.jobs.ledger.ClusterFence;
+import io.stillframe.backup.jobs.ledger.Ledger;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.environment.Feature;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;

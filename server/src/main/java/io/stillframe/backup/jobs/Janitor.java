@@ -3,6 +3,13 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.jobs.state.BackupPlan;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.KnownSaved;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import java.time.Duration;
@@ -59,7 +66,7 @@ final class Janitor {
         Set<List<String>> seen = new HashSet<>();
         return ended.stream()
                 .filter(job -> job.kind().isBackup())
-                .flatMap(job -> Sighting.of(job, term.cluster().clusterId()).stream()
+                .flatMap(job -> KnownSaved.of(job, term.cluster().clusterId()).stream()
                         .map(sighting -> Map.entry(job.id(), sighting)))
                 .sorted(Comparator.comparingLong(witness -> -witness.getValue().asOf()))
                 .filter(witness -> seen.add(

@@ -8,6 +8,17 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.jobs.ledger.OwnerWatch;
+import io.stillframe.backup.jobs.ledger.Protections;
+import io.stillframe.backup.jobs.load.ImportProcedure;
+import io.stillframe.backup.jobs.run.PhaseRun;
+import io.stillframe.backup.jobs.state.Following;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.Plan;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Extent;
 import io.stillframe.backup.work.ExtentSet;
 import io.stillframe.backup.work.Location;
@@ -35,13 +46,13 @@ final class JobDesk {
     private static final int COVERAGE_SPANS_MAX = 10_000;
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final JobStore store;
     private final Protections protections;
     private final Gate gate;
     private final JobView view;
 
-    JobDesk(Term term, Coordinator coordinator, JobStore store, Protections protections, Gate gate) {
+    JobDesk(Term term, JobCoordinator coordinator, JobStore store, Protections protections, Gate gate) {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;

@@ -6,6 +6,20 @@ import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.jobs.ledger.Protections;
+import io.stillframe.backup.jobs.run.JobProgress;
+import io.stillframe.backup.jobs.run.PhaseRun;
+import io.stillframe.backup.jobs.state.BackupPlan;
+import io.stillframe.backup.jobs.state.FingerprintPlan;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobOutcome;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.MergingPlan;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.Plan;
+import io.stillframe.backup.jobs.state.RestorePlan;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Totals;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +38,7 @@ final class JobView {
     }
 
     JobInfo describe(Job job, @Nullable PhaseRun run) {
-        Outcome outcome = job.outcome();
+        JobOutcome outcome = job.outcome();
         Totals totals = outcome == null ? store.totals(job.id()) : outcome.totals();
         Fingerprint fingerprint = outcome == null ? null : outcome.fingerprint();
         Location location = job.order().location();

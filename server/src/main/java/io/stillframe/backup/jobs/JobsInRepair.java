@@ -8,6 +8,12 @@ import static java.util.stream.Collectors.toList;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RepairCalls.CutRestore;
+import io.stillframe.backup.jobs.ledger.Ledger;
+import io.stillframe.backup.jobs.state.BackupPlan;
+import io.stillframe.backup.jobs.state.FingerprintPlan;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.RestorePlan;
 import io.stillframe.meta.Changes;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Span;
@@ -29,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a repair of ranges needs of the jobs, and does to them. */
-public record JobsInRepair(Coordinator coordinator) {
+public record JobsInRepair(JobCoordinator coordinator) {
 
     public Ledger ledger() {
         return coordinator.ledger();

@@ -5,6 +5,15 @@ import static java.util.stream.Collectors.toList;
 
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.jobs.ledger.Ledger;
+import io.stillframe.backup.jobs.state.Counter;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobOutcome;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.Plan;
+import io.stillframe.backup.jobs.state.RestorePlan;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.protocol.Json;
 import io.stillframe.range.RepairPort.FenceSeen;
@@ -115,7 +124,7 @@ public final class RefoundedJobs {
             put(rowOf(job.id()), lostTrackOf(job, now));
         } else if (lifted.isPresent()) {
             long end = lifted.get().liftedAt();
-            Outcome shown = FenceToken.undoes(lifted.get().token())
+            JobOutcome shown = FenceToken.undoes(lifted.get().token())
                     ? outcome(JobState.FAILED, end, REASON_LOST)
                     : outcome(JobState.COMPLETE, end, COUNTS_LOST);
             finish(job.with(plan.withVisibleAt(end)), job.outcome() == null ? shown : job.outcome());
@@ -131,11 +140,11 @@ public final class RefoundedJobs {
         return closed.with(outcome(JobState.UNKNOWN, now, PROGRESS_LOST)).in(Phase.FINISHING);
     }
 
-    private static Outcome outcome(JobState state, long at, String note) {
-        return new Outcome(state, at, Totals.NONE, note, null);
+    private static JobOutcome outcome(JobState state, long at, String note) {
+        return new JobOutcome(state, at, Totals.NONE, note, null);
     }
 
-    private void finish(Job job, Outcome outcome) {
+    private void finish(Job job, JobOutcome outcome) {
         put(rowOf(job.id()), job.with(outcome).in(job.phase() == Phase.UNFENCING ? Phase.UNFENCING : Phase.FINISHING));
     }
 

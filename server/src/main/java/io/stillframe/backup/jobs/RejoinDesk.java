@@ -7,6 +7,14 @@ import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RejoinCalls;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.jobs.run.RestoreRanges;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.Rejoin;
+import io.stillframe.backup.jobs.state.RestorePlan;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.protocol.ErrorCode;
@@ -17,7 +25,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls of {@code restore --rejoin}. */
-record RejoinDesk(Term term, Coordinator coordinator, JobStore store, JobView view) {
+record RejoinDesk(Term term, JobCoordinator coordinator, JobStore store, JobView view) {
     /** Enough to keep every node of a large cluster busy. */
     private static final int PARTS_MAX = 256;
 

@@ -2,9 +2,17 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.RestoreMode;
-import io.stillframe.backup.jobs.Following.Promotion;
-import io.stillframe.backup.jobs.Following.Round;
-import io.stillframe.backup.jobs.Following.Way;
+import io.stillframe.backup.jobs.ledger.ClusterFence;
+import io.stillframe.backup.jobs.ledger.Inheritance;
+import io.stillframe.backup.jobs.load.Standby;
+import io.stillframe.backup.jobs.state.Following.Promotion;
+import io.stillframe.backup.jobs.state.Following.Round;
+import io.stillframe.backup.jobs.state.Following.Way;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.RestorePlan;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.restore.SpanWalk;
 import io.stillframe.backup.work.Location;
@@ -40,11 +48,11 @@ public final class Relays {
     public record Pass(long token, long from) {}
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final JobStore store;
     private final Inheritance inheritance;
 
-    Relays(Term term, Coordinator coordinator, JobStore store, Inheritance inheritance) {
+    Relays(Term term, JobCoordinator coordinator, JobStore store, Inheritance inheritance) {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;

@@ -3,6 +3,10 @@ package io.stillframe.backup.jobs;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.JobState;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobOutcome;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.RestorePlan;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.protocol.Span;
 import java.util.Comparator;
@@ -17,7 +21,7 @@ import java.util.OptionalLong;
  * @param saved the restores that the backups note
  * @param through the time of the newest backup, or 0
  */
-public record RevivedRestores(Coordinator coordinator, List<RunningRestore> saved, long through) {
+public record RevivedRestores(JobCoordinator coordinator, List<RunningRestore> saved, long through) {
 
     private static final String REASON =
             "it had ended before the metadata group was lost, and how it ended is no longer on record";
@@ -32,7 +36,7 @@ public record RevivedRestores(Coordinator coordinator, List<RunningRestore> save
             Job ended = job.plan() instanceof RestorePlan plan
                     ? job.with(plan.withVisibleAt(endOf(job).orElseThrow()))
                     : job;
-            coordinator.save(ended.with(new Outcome(JobState.UNKNOWN, through, Totals.NONE, REASON, null))
+            coordinator.save(ended.with(new JobOutcome(JobState.UNKNOWN, through, Totals.NONE, REASON, null))
                     .in(Phase.ENDED));
         }
     }

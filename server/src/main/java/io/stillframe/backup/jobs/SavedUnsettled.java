@@ -4,6 +4,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.UnsettledPeriod;

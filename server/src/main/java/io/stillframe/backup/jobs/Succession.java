@@ -3,6 +3,7 @@ package io.stillframe.backup.jobs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Cluster;

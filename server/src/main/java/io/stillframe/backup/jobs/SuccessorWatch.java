@@ -5,6 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.format.SuccessorClaims;
 import io.stillframe.archive.format.SuccessorClaims.Numbered;
 import io.stillframe.backup.api.Pace;
+import io.stillframe.backup.jobs.ledger.ClusterFence;
+import io.stillframe.backup.jobs.ledger.Ledger;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.KnownSaved;
+import io.stillframe.backup.jobs.state.SavedSchedules;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Strays;
@@ -93,10 +99,10 @@ final class SuccessorWatch {
         String own = term.cluster().clusterId();
         Stream<String> written = Stream.concat(
                         schedules.sightings().stream(),
-                        store.all().stream().flatMap(job -> Sighting.of(job, own).stream()))
+                        store.all().stream().flatMap(job -> KnownSaved.of(job, own).stream()))
                 .filter(seen -> seen.cluster().equals(own))
-                .sorted(Comparator.comparingLong(Sighting::asOf).reversed())
-                .map(Sighting::uri);
+                .sorted(Comparator.comparingLong(KnownSaved::asOf).reversed())
+                .map(KnownSaved::uri);
         return Stream.concat(schedules.copies().stream(), written)
                 .distinct()
                 .limit(COLLECTIONS_MAX)

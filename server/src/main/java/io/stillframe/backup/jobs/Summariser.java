@@ -2,6 +2,11 @@ package io.stillframe.backup.jobs;
 
 import io.stillframe.archive.format.Piece;
 import io.stillframe.backup.export.DestinationCheck;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.Summary;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.environment.Knob;

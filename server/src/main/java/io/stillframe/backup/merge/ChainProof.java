@@ -2,15 +2,15 @@ package io.stillframe.backup.merge;
 
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.archive.MergeProofs;
 import io.stillframe.archive.Sample;
 import io.stillframe.archive.SampleCheck;
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.MergeId;
+import io.stillframe.archive.inventory.MergeProofs;
 import io.stillframe.audit.SpanSet;
 import io.stillframe.backup.drill.Culprit;
 import io.stillframe.backup.export.DestinationCheck;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.merge.ProofLedger.Doubt;
 import io.stillframe.backup.merge.ProofLedger.Pass;
 import io.stillframe.backup.tasks.Answer;

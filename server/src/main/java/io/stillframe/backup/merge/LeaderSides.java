@@ -2,7 +2,7 @@ package io.stillframe.backup.merge;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.backup.drill.Sides;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;

@@ -1,9 +1,9 @@
 package io.stillframe.backup.merge;
 
-import io.stillframe.archive.Merges;
+import io.stillframe.archive.MergedFulls;
 import io.stillframe.backup.api.Pace;
-import io.stillframe.backup.jobs.RestoreRanges;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.run.RestoreRanges;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.tasks.Answer;
 import io.stillframe.backup.tasks.Crew;
 import io.stillframe.backup.tasks.Spread;
@@ -61,7 +61,7 @@ public final class MergeAttempt {
         if (plan.slices() == 0) {
             return CompletableFuture.allOf();
         }
-        Loop.Timer renewing = term.cluster().loop().repeat(Merges.RENEW_EVERY, () -> renew(plan));
+        Loop.Timer renewing = term.cluster().loop().repeat(MergedFulls.RENEW_EVERY, () -> renew(plan));
         slicesDone = plan.slices() - plan.slicesLeft().size();
         progress.accept(shareDone(plan));
         List<Task.MergeSlice> slices = plan.slicesLeft().stream()

@@ -2,7 +2,7 @@ package io.stillframe.backup.merge;
 
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.audit.SpanRows;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;

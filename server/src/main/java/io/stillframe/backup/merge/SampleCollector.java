@@ -2,7 +2,7 @@ package io.stillframe.backup.merge;
 
 import io.stillframe.audit.Sampling;
 import io.stillframe.audit.SpanSet;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;

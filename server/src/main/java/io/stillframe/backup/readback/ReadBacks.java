@@ -2,9 +2,8 @@ package io.stillframe.backup.readback;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.archive.Evidence;
-import io.stillframe.archive.ReadBack;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.archive.prune.Evidence;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.tasks.Crew;
 import io.stillframe.backup.tasks.Spread;
 import io.stillframe.backup.tasks.Task;
@@ -166,7 +165,7 @@ public final class ReadBacks implements AutoCloseable {
             throw new StillframeException(
                     ErrorCode.ERR,
                     why.fatal()
-                            ? ReadBack.refusal(id, why.reason())
+                            ? Evidence.refusal(id, why.reason())
                             : "backup " + id + " could not be read back: " + why.reason());
         });
     }

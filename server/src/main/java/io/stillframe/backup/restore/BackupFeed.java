@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Restores a span in parcels. When one cannot be delivered, as while a member of its range has just gone or is being
  * built, it goes on through the log for a while.
  */
-final class BackupFeed implements Feed {
+final class BackupFeed implements SpanWriter {
     private static final Logger LOG = LoggerFactory.getLogger(BackupFeed.class);
 
     /** Long enough for a split or an election. It doubles while parcels keep failing. */
@@ -24,15 +24,15 @@ final class BackupFeed implements Feed {
     private static final long DETOUR_NANOS_MAX = Duration.ofSeconds(20).toNanos();
 
     private final Loop loop;
-    private final Function<Span, Feed> inParcels;
-    private final Function<Span, Feed> throughLog;
+    private final Function<Span, SpanWriter> inParcels;
+    private final Function<Span, SpanWriter> throughLog;
     private Span rest;
-    private Feed feed;
+    private SpanWriter feed;
     private boolean onDetour;
     private long detourNanos;
     private long detourEndNanos;
 
-    BackupFeed(Loop loop, Span span, Function<Span, Feed> inParcels, Function<Span, Feed> throughLog) {
+    BackupFeed(Loop loop, Span span, Function<Span, SpanWriter> inParcels, Function<Span, SpanWriter> throughLog) {
         this.loop = loop;
         this.inParcels = inParcels;
         this.throughLog = throughLog;

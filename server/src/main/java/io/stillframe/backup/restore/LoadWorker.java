@@ -39,7 +39,7 @@ final class LoadWorker implements Worker {
     record LaneSize(long bytes, int stepBytes, long readAheadBytes) {}
 
     interface Feeds {
-        Feed of(Span extent, long readAheadBytes);
+        SpanWriter of(Span extent, long readAheadBytes);
     }
 
     /** What an online restore adds: wanted extents go first, and a damaged file stops only its own keys. */
@@ -54,7 +54,7 @@ final class LoadWorker implements Worker {
             @Nullable Online online) {}
 
     private final Loop loop;
-    private final Stalls stalls;
+    private final HangWatch stalls;
     private final Throttle throttle;
     private final Assignment assignment;
     private final Plan plan;
@@ -63,7 +63,7 @@ final class LoadWorker implements Worker {
     private @Nullable Feeds feeds;
     private @Nullable CompletableFuture<LaneMemory.Room> awaitedRoom;
 
-    LoadWorker(Stalls stalls, Throttle throttle, Assignment assignment, Plan plan, Runnable onStop) {
+    LoadWorker(HangWatch stalls, Throttle throttle, Assignment assignment, Plan plan, Runnable onStop) {
         this.loop = stalls.loop();
         this.stalls = stalls;
         this.throttle = throttle;
@@ -164,7 +164,7 @@ final class LoadWorker implements Worker {
     }
 
     private final class Lane {
-        private final Feed feed;
+        private final SpanWriter feed;
         private final LaneMemory.Room room;
         private CompletableFuture<?> lastStep = CompletableFuture.allOf();
 
@@ -178,7 +178,7 @@ final class LoadWorker implements Worker {
         private long reportedAtNanos = loop.nanoTime();
         private boolean throttled;
 
-        Lane(Extent extent, Feed feed, LaneMemory.Room room) {
+        Lane(Extent extent, SpanWriter feed, LaneMemory.Room room) {
             this.room = room;
             this.unreported = extent;
             this.reached = extent.start().key();
@@ -197,7 +197,7 @@ final class LoadWorker implements Worker {
                 return;
             }
             int bytes = throttle.beginStep(room.size().stepBytes());
-            CompletableFuture<Feed.Step> moved = Futures.attempt(() -> feed.next(bytes));
+            CompletableFuture<SpanWriter.Step> moved = Futures.attempt(() -> feed.next(bytes));
             lastStep = moved;
             then(
                     moved,
@@ -221,7 +221,7 @@ final class LoadWorker implements Worker {
             lastStep.whenComplete((_, _) -> room.close());
         }
 
-        private void onStep(Feed.Step step) {
+        private void onStep(SpanWriter.Step step) {
             totals = totals.plus(step.committed());
             if (step.resume() == null) {
                 assignment.finish(Output.of(List.of(unreported), totals, null));

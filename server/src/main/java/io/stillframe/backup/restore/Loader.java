@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
-import io.stillframe.archive.ReadAheadShares;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.VersionSource;
+import io.stillframe.archive.read.ReadAheadShares;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Assignment;
 import io.stillframe.backup.work.Blocking;
@@ -68,7 +68,7 @@ public final class Loader {
 
     /** Makes the feeds of one chain. */
     private interface ChainFeeds {
-        Feed of(Blocking blocking, Archive archive, Chain chain, Span extent, long readAheadBytes);
+        SpanWriter of(Blocking blocking, Archive archive, Chain chain, Span extent, long readAheadBytes);
     }
 
     private final Loop loop;
@@ -157,9 +157,9 @@ public final class Loader {
     }
 
     /** Loads rows from any source behind the fence with this token. It may open them again at any key that has not been committed. */
-    public Feed feedOf(long token, Blocking blocking, Function<Span, VersionSource> rows, Span extent) {
+    public SpanWriter feedOf(long token, Blocking blocking, Function<Span, VersionSource> rows, Span extent) {
         Fence fence = new Fence(sender, token);
-        Courier courier = new Courier(cluster, post, random, token);
+        ParcelCourier courier = new ParcelCourier(cluster, post, random, token);
         return new BackupFeed(
                 loop,
                 extent,
@@ -167,9 +167,9 @@ public final class Loader {
                 span -> new LogFeed(fence, new BackupRows(blocking, () -> rows.apply(span))));
     }
 
-    private Feed onlineFeedOf(Blocking blocking, Function<Span, VersionSource> rows, Span extent) {
+    private SpanWriter onlineFeedOf(Blocking blocking, Function<Span, VersionSource> rows, Span extent) {
         Fence fence = new Fence(sender, FenceToken.UNLOADED);
-        Courier courier = new Courier(cluster, post, random, fence.token());
+        ParcelCourier courier = new ParcelCourier(cluster, post, random, fence.token());
         return new BackupFeed(
                 loop,
                 extent,
@@ -236,7 +236,7 @@ public final class Loader {
         return undoing(assignment, span -> toward(RestoreRows.NONE, fence, span));
     }
 
-    private static Feed toward(RestoreRows wanted, Fence fence, Span span) {
+    private static SpanWriter toward(RestoreRows wanted, Fence fence, Span span) {
         return new LogFeed(fence, new Differences(wanted, StoredRows.at(fence, span, Request.LATEST), Request.LATEST));
     }
 
@@ -294,7 +294,7 @@ public final class Loader {
                         span -> blocking.call(() -> opened.resultNow().pieces().bySections(chain.resultNow(), span)))
                 : null;
         return new LoadWorker(
-                new Stalls(
+                new HangWatch(
                         loop,
                         () -> opened.state() == Future.State.SUCCESS
                                 ? opened.resultNow().bytesRead()
@@ -314,7 +314,7 @@ public final class Loader {
                 () -> archives.close(work.location(), opened));
     }
 
-    private Feed waitingOutStrays(Feed feed, Archive archive, Location location) {
+    private SpanWriter waitingOutStrays(SpanWriter feed, Archive archive, Location location) {
         return bytes -> feed.next(bytes)
                 .exceptionallyCompose(failure -> Trouble.of(failure).fatal()
                         ? archives.blocking(location)
@@ -324,9 +324,9 @@ public final class Loader {
     }
 
     /** Unthrottled, since the span is of no use to anyone until it is done. */
-    private Worker undoing(Assignment assignment, Function<Span, Feed> feeds) {
+    private Worker undoing(Assignment assignment, Function<Span, SpanWriter> feeds) {
         return new LoadWorker(
-                new Stalls(loop, () -> 0),
+                new HangWatch(loop, () -> 0),
                 new Throttle(Flow.unlimited()),
                 assignment,
                 new LoadWorker.Plan(

@@ -5,7 +5,7 @@ import io.stillframe.protocol.Step;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends rows through their range's log. That is slow, but needs only a majority of its members. */
-record LogFeed(Fence fence, RestoreRows source) implements Feed {
+record LogFeed(Fence fence, RestoreRows source) implements SpanWriter {
     /** One log entry. Larger ones would hold up other ranges' writes on the same nodes. */
     static final int CHUNK_BYTES_MAX = 512 << 10;
 

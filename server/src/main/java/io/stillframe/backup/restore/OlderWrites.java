@@ -3,7 +3,7 @@ package io.stillframe.backup.restore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.ReadAheadShares;
+import io.stillframe.archive.read.ReadAheadShares;
 import io.stillframe.backup.api.RejoinCalls.Older;
 import io.stillframe.backup.api.RejoinCalls.OlderPage;
 import io.stillframe.backup.api.RejoinCalls.ReadOlder;

@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  * Packs rows into parcels, once for all replicas. Each part is on its way while the next is packed. It is of no use after a
  * step has failed.
  */
-final class ParcelFeed implements Feed {
+final class ParcelFeed implements SpanWriter {
     /** Nothing counts until its parcel ends, so this bounds the work that a crash loses at a low rate. */
     private static final long PARCEL_NANOS_MAX = Duration.ofSeconds(3).toNanos();
 
     private static final int PART_BYTES_MIN = 512;
 
-    private final Courier courier;
+    private final ParcelCourier courier;
     private final Blocking blocking;
     private final Throttle throttle;
     private final Function<Span, VersionSource> liveKeys;
@@ -60,7 +60,11 @@ final class ParcelFeed implements Feed {
     private record Shipment(ParcelPost.Delivery delivery, Waybill waybill, Packing packing, long startNanos) {}
 
     ParcelFeed(
-            Courier courier, Blocking blocking, Throttle throttle, Function<Span, VersionSource> liveKeys, Span span) {
+            ParcelCourier courier,
+            Blocking blocking,
+            Throttle throttle,
+            Function<Span, VersionSource> liveKeys,
+            Span span) {
         this.throttle = throttle;
         this.courier = courier;
         this.blocking = blocking;

@@ -3,9 +3,9 @@ package io.stillframe.backup.restore;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
-import io.stillframe.archive.ReadAheadShares;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.read.ReadAheadShares;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.backup.work.Location;
@@ -239,7 +239,7 @@ public final class PieceLoader implements KeyDemand.Source {
         }
     }
 
-    private Feed feedOf(Opened opened, Span piece) {
+    private SpanWriter feedOf(Opened opened, Span piece) {
         Blocking blocking = opened.blocking();
         return new SoundFeed(blocking, opened.archive(), opened.chain(), piece, (chain, span) -> {
             long ahead = ReadAheadShares.bytesLeast(chain.withLent().size());
@@ -250,7 +250,7 @@ public final class PieceLoader implements KeyDemand.Source {
         });
     }
 
-    private static CompletableFuture<Void> drain(Feed feed) {
+    private static CompletableFuture<Void> drain(SpanWriter feed) {
         return feed.next(LogFeed.CHUNK_BYTES_MAX)
                 .thenCompose(step -> step.resume() == null ? CompletableFuture.allOf() : drain(feed));
     }

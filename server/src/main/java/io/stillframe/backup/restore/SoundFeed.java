@@ -1,7 +1,7 @@
 package io.stillframe.backup.restore;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.work.Blocking;
 import io.stillframe.protocol.Span;
@@ -14,16 +14,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /** Goes on with another chain to the same state if it meets a damaged file. An online restore cannot fail and start again. */
-final class SoundFeed implements Feed {
+final class SoundFeed implements SpanWriter {
     private final Blocking blocking;
     private final Archive archive;
-    private final BiFunction<Chain, Span, Feed> feeds;
+    private final BiFunction<Chain, Span, SpanWriter> feeds;
     private final Set<String> damaged = new HashSet<>();
     private Chain chain;
     private Span rest;
-    private Feed feed;
+    private SpanWriter feed;
 
-    SoundFeed(Blocking blocking, Archive archive, Chain chain, Span span, BiFunction<Chain, Span, Feed> feeds) {
+    SoundFeed(Blocking blocking, Archive archive, Chain chain, Span span, BiFunction<Chain, Span, SpanWriter> feeds) {
         this.blocking = blocking;
         this.archive = archive;
         this.feeds = feeds;

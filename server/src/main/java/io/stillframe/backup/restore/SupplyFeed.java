@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Loads and opens an online restore's keys through the log. Unlike a {@link LogFeed}, it also names the keys between its rows. */
-final class SupplyFeed implements Feed {
+final class SupplyFeed implements SpanWriter {
     private final Fence fence;
     private final RestoreRows source;
     private Span rest;
@@ -21,7 +21,7 @@ final class SupplyFeed implements Feed {
     }
 
     /** Parcels open only the keys from their first to their last. This opens those between, once all rows before them are in. */
-    static Feed openingGaps(Fence fence, Feed parcels, Span span) {
+    static SpanWriter openingGaps(Fence fence, SpanWriter parcels, Span span) {
         SupplyFeed gaps = new SupplyFeed(fence, RestoreRows.NONE, span);
         return bytes -> parcels.next(bytes)
                 .thenCompose(step -> gaps.supplyUpTo(step.resume(), List.of()).thenApply(_ -> step));

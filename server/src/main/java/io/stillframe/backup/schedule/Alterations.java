@@ -1,7 +1,7 @@
 package io.stillframe.backup.schedule;
 
 import io.stillframe.backup.api.JobKind;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.meta.Changes;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

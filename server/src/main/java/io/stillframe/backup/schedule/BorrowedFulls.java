@@ -4,13 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.backup.api.ScheduleCalls;
-import io.stillframe.backup.jobs.BackupPlan;
-import io.stillframe.backup.jobs.Borrowing;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.OwnerWatch;
-import io.stillframe.backup.jobs.Phase;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.ledger.OwnerWatch;
+import io.stillframe.backup.jobs.save.Borrowing;
+import io.stillframe.backup.jobs.state.BackupPlan;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.history.Birth;
@@ -38,12 +38,12 @@ final class BorrowedFulls {
     }
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final Map<Long, BorrowedId> loans = new HashMap<>();
     private final Map<Long, String> refusals = new HashMap<>();
 
-    BorrowedFulls(Term term, Coordinator coordinator, ScheduleStore store) {
+    BorrowedFulls(Term term, JobCoordinator coordinator, ScheduleStore store) {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;

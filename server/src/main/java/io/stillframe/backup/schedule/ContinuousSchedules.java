@@ -5,8 +5,8 @@ import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.continuous.ContinuousBackup;
 import io.stillframe.backup.continuous.Reach;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ final class ContinuousSchedules {
     private record Attempt(JobKind kind, long atNanos) {}
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final Crews crews;
     private final Map<Long, ContinuousBackup> running = new TreeMap<>();
@@ -36,7 +36,7 @@ final class ContinuousSchedules {
     private final Map<Long, Attempt> lastJobs = new HashMap<>();
     private long assignments;
 
-    ContinuousSchedules(Term term, Coordinator coordinator, ScheduleStore store, Crews crews) {
+    ContinuousSchedules(Term term, JobCoordinator coordinator, ScheduleStore store, Crews crews) {
         this.crews = crews;
         this.term = term;
         this.coordinator = coordinator;

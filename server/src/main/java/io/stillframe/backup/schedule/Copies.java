@@ -2,11 +2,11 @@ package io.stillframe.backup.schedule;
 
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.archive.Copier;
-import io.stillframe.archive.CopyRetention;
+import io.stillframe.archive.copy.Copier;
+import io.stillframe.archive.copy.CopyRetention;
 import io.stillframe.backup.api.CopyOptions;
 import io.stillframe.backup.api.ScheduleCalls.CopyInfo;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package io.stillframe.backup.schedule;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.Merger;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.save.Merger;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.merge.MergeAttempt;
 import io.stillframe.backup.tasks.Answer;
 import io.stillframe.backup.work.Location;

@@ -2,8 +2,8 @@ package io.stillframe.backup.schedule;
 
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.tasks.Crew;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.stillframe.backup.schedule;
 import io.stillframe.archive.Archive;
 import io.stillframe.backup.continuous.OpeningIds;
 import io.stillframe.backup.export.DestinationCheck;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import java.time.Duration;

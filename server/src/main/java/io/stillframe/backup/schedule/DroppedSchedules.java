@@ -1,7 +1,7 @@
 package io.stillframe.backup.schedule;
 
-import io.stillframe.backup.jobs.Sighting;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.KnownSaved;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.environment.Feature;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
@@ -21,15 +21,15 @@ final class DroppedSchedules {
 
     private final Term term;
     private final MetaTable<Unreplaced> unreplaced;
-    private final MetaTable<Sighting> table;
+    private final MetaTable<KnownSaved> table;
 
     DroppedSchedules(Term term) {
         this.term = term;
         this.unreplaced = term.leader().table("unreplaced-schedules.1", Unreplaced.class);
-        this.table = term.leader().table("dropped-schedules.1", Sighting.class);
+        this.table = term.leader().table("dropped-schedules.1", KnownSaved.class);
     }
 
-    Stream<Sighting> sightings() {
+    Stream<KnownSaved> sightings() {
         return table.rows().values().stream();
     }
 
@@ -51,7 +51,7 @@ final class DroppedSchedules {
     }
 
     /** Adds to the commit that drops the schedule. The one that reached least far makes room. */
-    void add(long schedule, Sighting reached, Changes changes) {
+    void add(long schedule, KnownSaved reached, Changes changes) {
         if (reached.asOf() == 0) {
             return;
         }

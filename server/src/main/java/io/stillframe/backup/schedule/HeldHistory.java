@@ -1,8 +1,8 @@
 package io.stillframe.backup.schedule;
 
-import io.stillframe.backup.jobs.Protections;
-import io.stillframe.backup.jobs.ReadTimes;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.ledger.Protections;
+import io.stillframe.backup.jobs.ledger.ReadTimes;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Protection;
 import io.stillframe.meta.Setting;

@@ -1,10 +1,10 @@
 package io.stillframe.backup.schedule;
 
 import io.stillframe.backup.api.JobState;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.Order;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.protocol.Timestamps;
 import java.time.Duration;
 import java.util.Comparator;
@@ -35,11 +35,11 @@ final class Lapses {
     }
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final ContinuousSchedules continuous;
 
-    Lapses(Term term, Coordinator coordinator, ScheduleStore store, ContinuousSchedules continuous) {
+    Lapses(Term term, JobCoordinator coordinator, ScheduleStore store, ContinuousSchedules continuous) {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;

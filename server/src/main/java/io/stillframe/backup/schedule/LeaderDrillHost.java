@@ -6,11 +6,11 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.backup.drill.Drill;
 import io.stillframe.backup.drill.Trial;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.Order;
-import io.stillframe.backup.jobs.Outcome;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.JobOutcome;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.merge.LeaderSides;
 import io.stillframe.backup.tasks.Answer;
 import io.stillframe.backup.tasks.Crew;
@@ -37,13 +37,13 @@ final class LeaderDrillHost extends LeaderSides implements Drill.Host {
     private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(3);
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final Crew crew;
     private final long schedule;
     private CompletableFuture<Void> restoring = CompletableFuture.allOf();
     private boolean stopped;
 
-    LeaderDrillHost(Term term, Coordinator coordinator, Crew crew, long schedule) {
+    LeaderDrillHost(Term term, JobCoordinator coordinator, Crew crew, long schedule) {
         super(term, crew.location());
         this.term = term;
         this.coordinator = coordinator;
@@ -116,7 +116,7 @@ final class LeaderDrillHost extends LeaderSides implements Drill.Host {
         if (job != null && !job.hasEnded() && !isStopped()) {
             return;
         }
-        Outcome outcome = job == null ? null : job.outcome();
+        JobOutcome outcome = job == null ? null : job.outcome();
         CompletableFuture<Fingerprint> found = outcome != null && outcome.fingerprint() != null
                 ? completedFuture(outcome.fingerprint())
                 : Futures.failed(

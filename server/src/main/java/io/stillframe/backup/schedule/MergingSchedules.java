@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.ScheduleCalls;
-import io.stillframe.backup.jobs.BackupPlan;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.Order;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.state.BackupPlan;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.merge.ChainProof;
 import io.stillframe.backup.merge.SampleCollector;
 import io.stillframe.meta.Changes;
@@ -54,7 +54,7 @@ final class MergingSchedules {
     }
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final Crews crews;
     private final CrewMerger merger;
@@ -65,7 +65,7 @@ final class MergingSchedules {
 
     MergingSchedules(
             Term term,
-            Coordinator coordinator,
+            JobCoordinator coordinator,
             ScheduleStore store,
             Crews crews,
             CrewMerger merger,

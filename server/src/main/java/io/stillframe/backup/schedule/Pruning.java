@@ -5,24 +5,24 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.access.AuditEvent;
 import io.stillframe.access.AuditLog;
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Contents;
-import io.stillframe.archive.Evidence;
-import io.stillframe.archive.Retention;
-import io.stillframe.archive.Surplus;
-import io.stillframe.archive.Tiers;
+import io.stillframe.archive.chain.Contents;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
-import io.stillframe.archive.format.Holds;
+import io.stillframe.archive.format.ReaderHolds;
+import io.stillframe.archive.prune.Evidence;
+import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.Surplus;
+import io.stillframe.archive.prune.Tiers;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.continuous.OpeningIds;
 import io.stillframe.backup.export.DestinationCheck;
-import io.stillframe.backup.jobs.BackupPlan;
-import io.stillframe.backup.jobs.Borrowing;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.Phase;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.save.Borrowing;
+import io.stillframe.backup.jobs.state.BackupPlan;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.history.Branches;
@@ -72,7 +72,7 @@ final class Pruning {
             Optional<Surplus> surplus) {}
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final Crews crews;
     private final Set<Long> requested = new HashSet<>();
@@ -81,7 +81,7 @@ final class Pruning {
     private final Map<Long, Surplus> surpluses = new HashMap<>();
     private final Map<Long, Pass> running = new HashMap<>();
 
-    Pruning(Term term, Coordinator coordinator, ScheduleStore store, Crews crews) {
+    Pruning(Term term, JobCoordinator coordinator, ScheduleStore store, Crews crews) {
         this.crews = crews;
         this.term = term;
         this.coordinator = coordinator;
@@ -152,7 +152,7 @@ final class Pruning {
         long keepAsked = new Branches(clusterId, term.leader().settings().branches())
                 .skippingRecoveries(
                         term.runningTime().before(lastSucceededAt(schedule), Duration.ofNanos(schedule.keepNanos())));
-        long nowForHolds = term.runningTime().forExpiriesWithin(Holds.LIFETIME);
+        long nowForHolds = term.runningTime().forExpiriesWithin(ReaderHolds.LIFETIME);
         // The next rounds, like a slow incremental, must have something to follow.
         long roundsFrom = schedule.continuous() ? store.reachOf(schedule).folded() : now;
         ReadBacks reading =

@@ -2,10 +2,10 @@ package io.stillframe.backup.schedule;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.backup.continuous.Reach;
-import io.stillframe.backup.jobs.Counter;
-import io.stillframe.backup.jobs.SavedSchedules;
-import io.stillframe.backup.jobs.Sighting;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Counter;
+import io.stillframe.backup.jobs.state.KnownSaved;
+import io.stillframe.backup.jobs.state.SavedSchedules;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.merge.ProofLedger;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Location;
@@ -102,13 +102,13 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
-    public List<Sighting> sightings() {
+    public List<KnownSaved> sightings() {
         return Stream.concat(all().stream().map(this::sightingOf), dropped.sightings())
                 .toList();
     }
 
-    private Sighting sightingOf(Schedule schedule) {
-        return new Sighting(
+    private KnownSaved sightingOf(Schedule schedule) {
+        return new KnownSaved(
                 schedule.location().uri(),
                 term.cluster().clusterId(),
                 reachOf(schedule).saved());

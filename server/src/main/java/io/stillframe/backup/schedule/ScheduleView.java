@@ -3,8 +3,8 @@ package io.stillframe.backup.schedule;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Job;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.state.Job;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes schedules for operators, and speaks up when backups are not being made. */
 final class ScheduleView {
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final Pruning pruning;
     private final ContinuousSchedules continuous;
@@ -30,7 +30,7 @@ final class ScheduleView {
             Lapses lapses,
             Copies copies,
             ScheduledDrills drills,
-            Coordinator coordinator,
+            JobCoordinator coordinator,
             ScheduleStore store,
             Pruning pruning,
             ContinuousSchedules continuous,

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.access.AuditEvent;
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Copier;
-import io.stillframe.archive.Copier.Errand;
+import io.stillframe.archive.copy.Copier;
+import io.stillframe.archive.copy.Copier.Delegation;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.backup.api.CopyOptions;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.tasks.Crew;
 import io.stillframe.backup.tasks.Spread;
 import io.stillframe.backup.tasks.Task;
@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
 /**
- * Runs one schedule's {@link Copier}, a step at a time, and has all nodes do its errands. Whatever may wait for the copy
+ * Runs one schedule's {@link Copier}, a step at a time, and has all nodes do its delegations. Whatever may wait for the copy
  * runs on that collection's own threads, and nothing else waits for this. So a copy that hangs holds up no backup.
  */
 final class ScheduledCopy implements AutoCloseable {
@@ -52,7 +52,7 @@ final class ScheduledCopy implements AutoCloseable {
     private final CompletableFuture<Archive> openCopy;
     private final CompletableFuture<Copier> copier;
     private final AtomicBoolean closed = new AtomicBoolean();
-    private final Map<Spread, CompletableFuture<Void>> errands = new LinkedHashMap<>();
+    private final Map<Spread, CompletableFuture<Void>> delegations = new LinkedHashMap<>();
     /** For the next step to tell the copier, which only a worker may touch. */
     private final List<Consumer<Copier>> news = new ArrayList<>();
 
@@ -111,7 +111,7 @@ final class ScheduledCopy implements AutoCloseable {
             restsUntilNanos = progress.problems().isEmpty() || progress.bytes() > 0
                     ? now + (long) (progress.bytes() * 1e9 / ownRate())
                     : nanoTime() + RETRY_AFTER.toNanos();
-            progress.errands().forEach(this::spread);
+            progress.delegations().forEach(this::spread);
             onProgress.accept(progress);
         });
     }
@@ -125,7 +125,7 @@ final class ScheduledCopy implements AutoCloseable {
     @Override
     public void close() {
         closed.set(true);
-        List.copyOf(errands.values()).forEach(errand -> errand.cancel(false));
+        List.copyOf(delegations.values()).forEach(delegation -> delegation.cancel(false));
         step.whenComplete((_, _) -> {
             term.archives().close(source, openSource);
             term.archives().close(copy, openCopy);
@@ -170,22 +170,22 @@ final class ScheduledCopy implements AutoCloseable {
         }
     }
 
-    private void spread(Errand errand) {
-        String from = errand.onlyReadBack() ? null : source.uri();
+    private void spread(Delegation delegation) {
+        String from = delegation.onlyReadBack() ? null : source.uri();
         Spread spread = new Spread(
                 new Crew(term, copy),
-                errand.spans().stream()
-                        .map(span -> new Task.Copy(from, errand.id(), span))
+                delegation.spans().stream()
+                        .map(span -> new Task.Copy(from, delegation.id(), span))
                         .toList(),
                 new JobRate(0, options.bytesPerSecondMax()),
                 (_, _) -> {});
         CompletableFuture<Void> done = spread.start();
-        errands.put(spread, done);
+        delegations.put(spread, done);
         done.whenComplete((_, failure) -> {
-            errands.remove(spread);
+            delegations.remove(spread);
             ArchiveException why = failure == null ? null : asFailureOfCollection(Trouble.of(failure));
             long at = term.time();
-            news.add(ready -> ready.onErrandEnded(errand, why, at));
+            news.add(ready -> ready.onDelegationEnded(delegation, why, at));
         });
     }
 

@@ -8,8 +8,8 @@ import io.stillframe.backup.api.ScheduleCalls.Drilling;
 import io.stillframe.backup.drill.Drill;
 import io.stillframe.backup.drill.Sampling;
 import io.stillframe.backup.drill.Trial;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.tasks.Crew;
 import io.stillframe.environment.Feature;
 import io.stillframe.meta.MetaTable;
@@ -51,7 +51,7 @@ final class ScheduledDrills {
             @Nullable Sampling failed) {}
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final Crews crews;
     private final ContinuousSchedules continuous;
@@ -59,7 +59,7 @@ final class ScheduledDrills {
     private @Nullable LeaderDrillHost running;
 
     ScheduledDrills(
-            Term term, Coordinator coordinator, ScheduleStore store, Crews crews, ContinuousSchedules continuous) {
+            Term term, JobCoordinator coordinator, ScheduleStore store, Crews crews, ContinuousSchedules continuous) {
         this.term = term;
         this.coordinator = coordinator;
         this.store = store;

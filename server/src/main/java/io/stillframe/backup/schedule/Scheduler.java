@@ -3,11 +3,11 @@ package io.stillframe.backup.schedule;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.jobs.Chore;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Job;
-import io.stillframe.backup.jobs.Order;
+import io.stillframe.backup.jobs.JobCoordinator;
 import io.stillframe.backup.jobs.Succession;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.schedule.Schedule.Series;
 import io.stillframe.backup.switchover.SwitchoverService;
 import io.stillframe.backup.work.Location;
@@ -35,7 +35,7 @@ public final class Scheduler {
 
     private final Term term;
     private final MetaLeader leader;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final Pruning pruning;
     private final ContinuousSchedules continuous;
@@ -47,7 +47,7 @@ public final class Scheduler {
     /** The schedules whose next runs this term has checked. */
     private final Set<Long> retimed = new HashSet<>();
 
-    private Scheduler(Term term, Coordinator coordinator, ScheduleStore store, Crews crews, CrewMerger merger) {
+    private Scheduler(Term term, JobCoordinator coordinator, ScheduleStore store, Crews crews, CrewMerger merger) {
         this.term = term;
         this.leader = term.leader();
         this.coordinator = coordinator;
@@ -65,7 +65,7 @@ public final class Scheduler {
         ScheduleStore store = new ScheduleStore(term);
         Crews crews = new Crews(term, store);
         CrewMerger merger = new CrewMerger(term, store, crews);
-        Coordinator coordinator = Coordinator.start(term, store, merger);
+        JobCoordinator coordinator = JobCoordinator.start(term, store, merger);
         Scheduler scheduler = new Scheduler(term, coordinator, store, crews, merger);
         Lapses lapses = new Lapses(term, coordinator, store, scheduler.continuous);
         ScheduledDrills drills = new ScheduledDrills(term, coordinator, store, crews, scheduler.continuous);

@@ -1,6 +1,6 @@
 package io.stillframe.backup.schedule;
 
-import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.JobCoordinator;
 import io.stillframe.backup.jobs.JobsInRepair;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
@@ -16,7 +16,7 @@ public final class SchedulesInRepair {
     private final ScheduleStore store;
     private final ContinuousSchedules continuous;
 
-    SchedulesInRepair(Coordinator coordinator, ScheduleStore store, ContinuousSchedules continuous) {
+    SchedulesInRepair(JobCoordinator coordinator, ScheduleStore store, ContinuousSchedules continuous) {
         this.jobs = new JobsInRepair(coordinator);
         this.store = store;
         this.continuous = continuous;

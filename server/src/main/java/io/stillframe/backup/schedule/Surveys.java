@@ -3,20 +3,20 @@ package io.stillframe.backup.schedule;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Cover;
 import io.stillframe.archive.KeyChange;
 import io.stillframe.archive.ManifestScrub;
-import io.stillframe.archive.Period;
+import io.stillframe.archive.chain.Cover;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.export.DestinationCheck;
-import io.stillframe.backup.jobs.Borrowing;
-import io.stillframe.backup.jobs.ChainsAfterRepair;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Order;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.ledger.ChainsAfterRepair;
+import io.stillframe.backup.jobs.save.Borrowing;
+import io.stillframe.backup.jobs.state.Order;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Changes;
@@ -51,7 +51,7 @@ final class Surveys {
     private record Recovery(Optional<BorrowedId> loan, boolean lacksFirstMoment) {}
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ScheduleStore store;
     private final HeldHistory held;
     private final ContinuousSchedules continuous;
@@ -68,7 +68,7 @@ final class Surveys {
 
     Surveys(
             Term term,
-            Coordinator coordinator,
+            JobCoordinator coordinator,
             ScheduleStore store,
             HeldHistory held,
             ContinuousSchedules continuous,

@@ -8,11 +8,11 @@ import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
-import io.stillframe.backup.jobs.ClusterFence;
-import io.stillframe.backup.jobs.Coordinator;
+import io.stillframe.backup.jobs.JobCoordinator;
 import io.stillframe.backup.jobs.Relays;
-import io.stillframe.backup.jobs.StandbyUsers;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.ledger.ClusterFence;
+import io.stillframe.backup.jobs.ledger.StandbyUsers;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.switchover.SwitchoverCalls.BeginPass;
 import io.stillframe.backup.switchover.SwitchoverCalls.EndRelay;
 import io.stillframe.backup.switchover.SwitchoverCalls.HoldSwitchover;
@@ -70,7 +70,7 @@ final class Arrivals {
     private boolean takingOver;
     private @Nullable String problem;
 
-    Arrivals(Term term, Coordinator coordinator) {
+    Arrivals(Term term, JobCoordinator coordinator) {
         this.term = term;
         loop = term.cluster().loop();
         relays = coordinator.relays();

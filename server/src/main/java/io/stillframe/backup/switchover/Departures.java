@@ -8,14 +8,14 @@ import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
-import io.stillframe.backup.jobs.BackupPlan;
-import io.stillframe.backup.jobs.ClusterFence;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.Fork;
-import io.stillframe.backup.jobs.Job;
+import io.stillframe.backup.jobs.JobCoordinator;
 import io.stillframe.backup.jobs.Relays;
-import io.stillframe.backup.jobs.StandbyUsers;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.ledger.ClusterFence;
+import io.stillframe.backup.jobs.ledger.StandbyUsers;
+import io.stillframe.backup.jobs.state.BackupPlan;
+import io.stillframe.backup.jobs.state.Fork;
+import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.switchover.SwitchoverCalls.CommitMove;
 import io.stillframe.backup.switchover.SwitchoverCalls.Departure;
 import io.stillframe.backup.switchover.SwitchoverCalls.Estate;
@@ -51,7 +51,7 @@ final class Departures {
     private static final String KEY = "last";
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ClusterFence fence;
     private final Supplier<List<String>> owed;
     private final MetaTable<Departure> table;
@@ -62,7 +62,7 @@ final class Departures {
     private long pausedNanos;
 
     /** {@code owed} gives the schedules that an earlier switchover has yet to resume here. */
-    Departures(Term term, Coordinator coordinator, Supplier<List<String>> owed) {
+    Departures(Term term, JobCoordinator coordinator, Supplier<List<String>> owed) {
         this.term = term;
         this.coordinator = coordinator;
         this.owed = owed;

@@ -121,7 +121,7 @@ public final class Switchover {
     private @Nullable Long pausedNanos;
     private @Nullable Double pauseSeconds;
     private @Nullable Long troubledNanos;
-    private @Nullable Relay relay;
+    private @Nullable ChangeRelay relay;
 
     private Switchover(
             ClientEnvironment environment, Loop loop, List<String> source, List<String> target, Consumer<Step> onStep) {
@@ -173,7 +173,7 @@ public final class Switchover {
     }
 
     private CompletableFuture<Result> afterSetback(Throwable failure) {
-        Relay ended = relay;
+        ChangeRelay ended = relay;
         relay = null;
         long sinceNanos = Objects.requireNonNullElse(troubledNanos, loop.nanoTime());
         troubledNanos = sinceNanos;
@@ -216,7 +216,7 @@ public final class Switchover {
             return open(from, to, 0, departure, from.estate());
         }
         Checks.requireStillStandby(from, to);
-        Relay again = new Relay(source, target, from);
+        ChangeRelay again = new ChangeRelay(source, target, from);
         relay = again;
         begin(Step.RELAYING_THE_REST);
         return again.begin(from.estate().users())
@@ -226,7 +226,7 @@ public final class Switchover {
 
     private CompletableFuture<Result> move(Site from, Site to) {
         begin(Step.SPLITTING);
-        Relay passes = new Relay(source, target, from);
+        ChangeRelay passes = new ChangeRelay(source, target, from);
         relay = passes;
         return (hasSplit ? CompletableFuture.allOf() : target.ask(new MatchRanges(from.ranges()), SPLIT_TIMEOUT))
                 .thenCompose(_ -> {
@@ -254,7 +254,7 @@ public final class Switchover {
     }
 
     /** Goes on while the passes are long, and still get shorter. */
-    private CompletableFuture<Void> catchUp(Relay passes, long shortestNanos, int slowPasses) {
+    private CompletableFuture<Void> catchUp(ChangeRelay passes, long shortestNanos, int slowPasses) {
         long startNanos = loop.nanoTime();
         return pass(passes, null).thenCompose(_ -> {
             long nanos = loop.nanoTime() - startNanos;
@@ -271,13 +271,13 @@ public final class Switchover {
         });
     }
 
-    private CompletableFuture<Void> pass(Relay passes, @Nullable SortedMap<String, User> users) {
+    private CompletableFuture<Void> pass(ChangeRelay passes, @Nullable SortedMap<String, User> users) {
         return passes.begin(users)
                 .thenCompose(_ -> source.persist(0, new Now(), CALL_TIMEOUT))
                 .thenCompose(now -> passes.carryUpTo(now.timestamp(), CALL_TIMEOUT));
     }
 
-    private CompletableFuture<Result> pauseAndCommit(Site from, Site to, Relay passes) {
+    private CompletableFuture<Result> pauseAndCommit(Site from, Site to, ChangeRelay passes) {
         begin(Step.PAUSING);
         pauses++;
         pausedNanos = loop.nanoTime();

@@ -24,7 +24,7 @@ final class SwitchoverCalls {
      * One cluster, in either role.
      *
      * @param self where its clients would go
-     * @param fence the token of its {@link io.stillframe.backup.jobs.ClusterFence}
+     * @param fence the token of its {@link io.stillframe.backup.jobs.ledger.ClusterFence}
      * @param departure null unless it has moved, and has not served since
      * @param standby null unless a job restores all its keys
      * @param cannotLeave why it cannot be switched over just now
@@ -88,7 +88,7 @@ final class SwitchoverCalls {
      */
     record BeginPass(String source, long after, @Nullable SortedMap<String, User> users) implements Call<Relays.Pass> {}
 
-    /** Any node takes it. The cargo has the rows of a {@link io.stillframe.backup.feed.NewestChanges} page. */
+    /** Any node takes it. The cargo has the rows of a {@link io.stillframe.feed.NewestChanges} page. */
     record LoadRelayed(long token, @JsonIgnore ByteBuffer cargo) implements Call.WithCargo<Call.Ok> {
         @Override
         public LoadRelayed withCargo(ByteBuffer arrived) {

@@ -1,10 +1,10 @@
 package io.stillframe.backup.switchover;
 
-import io.stillframe.backup.feed.NewestChanges;
-import io.stillframe.backup.jobs.ClusterFence;
-import io.stillframe.backup.jobs.Coordinator;
-import io.stillframe.backup.jobs.RestoreRanges;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.api.ChangeCalls;
+import io.stillframe.backup.jobs.JobCoordinator;
+import io.stillframe.backup.jobs.ledger.ClusterFence;
+import io.stillframe.backup.jobs.run.RestoreRanges;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.switchover.SwitchoverCalls.BeginPass;
 import io.stillframe.backup.switchover.SwitchoverCalls.CommitMove;
@@ -55,12 +55,12 @@ public final class SwitchoverService {
     private static final int ADDRESSES_MAX = 9;
 
     private final Term term;
-    private final Coordinator coordinator;
+    private final JobCoordinator coordinator;
     private final ClusterFence fence;
     private final Departures departures;
     private final Arrivals arrivals;
 
-    private SwitchoverService(Term term, Coordinator coordinator) {
+    private SwitchoverService(Term term, JobCoordinator coordinator) {
         this.term = term;
         this.coordinator = coordinator;
         fence = coordinator.ledger().clusterFence();
@@ -87,12 +87,12 @@ public final class SwitchoverService {
         cluster.handle(
                 LoadRelayed.class,
                 Role.ADMIN,
-                call -> load(cluster, new Fence(sender, call.token()), NewestChanges.Page.unpack(call.cargo()))
+                call -> load(cluster, new Fence(sender, call.token()), ChangeCalls.Page.unpack(call.cargo()))
                         .thenApply(_ -> new Call.Ok()));
     }
 
     /** Answers them until the term ends. */
-    public static void lead(Term term, Coordinator coordinator) {
+    public static void lead(Term term, JobCoordinator coordinator) {
         SwitchoverService service = new SwitchoverService(term, coordinator);
         term.leader().handle(DescribeSite.class, _ -> service.describe());
         service.departures.open();

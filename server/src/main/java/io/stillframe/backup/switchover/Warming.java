@@ -1,7 +1,7 @@
 package io.stillframe.backup.switchover;
 
 import io.stillframe.backup.jobs.Relays;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.switchover.SwitchoverCalls.WarmStandby;
 import io.stillframe.environment.Feature;
 import io.stillframe.meta.NodeStatus;

@@ -1,6 +1,6 @@
 package io.stillframe.backup.tasks;
 
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.meta.NodeStatus;
 import java.util.Collection;
@@ -66,16 +66,16 @@ public final class Crew {
         }
     }
 
-    List<Hand> hands() {
+    List<TaskRunner> runners() {
         if (workers != null && !workers.areKnown()) {
             return List.of();
         }
-        List<Hand> live = workers == null ? List.of() : workers.hands();
+        List<TaskRunner> live = workers == null ? List.of() : workers.runners();
         return !live.isEmpty()
                 ? live
                 : term.leader().nodes().stream()
                         .filter(NodeStatus::live)
-                        .<Hand>map(node -> new NodeHand(term, node.id(), location))
+                        .<TaskRunner>map(node -> new NodeHand(term, node.id(), location))
                         .toList();
     }
 

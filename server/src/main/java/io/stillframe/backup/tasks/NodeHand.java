@@ -1,13 +1,13 @@
 package io.stillframe.backup.tasks;
 
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Location;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives a task to a node's {@link TaskHost}, turn after turn. */
-record NodeHand(Term term, int node, Location location) implements Hand {
+record NodeHand(Term term, int node, Location location) implements TaskRunner {
     private static final Duration TIMEOUT = TaskHost.TURN.multipliedBy(6);
     /** These are one step each, which for millions of files takes minutes. */
     private static final Duration TIMEOUT_AT_ENDS_OF_MERGE = Duration.ofMinutes(30);

@@ -3,11 +3,11 @@ package io.stillframe.backup.tasks;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.Merge;
 import io.stillframe.archive.MergeSlice;
-import io.stillframe.archive.Merges;
+import io.stillframe.archive.MergedFulls;
 import io.stillframe.archive.ReadBack;
 import io.stillframe.archive.Sample;
 import io.stillframe.archive.SampleCheck;
-import io.stillframe.archive.Transfer;
+import io.stillframe.archive.copy.Transfer;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.RangeStarts;
@@ -146,7 +146,7 @@ final class Performer {
         };
     }
 
-    private static Answer planned(Merges.Start start) {
+    private static Answer planned(MergedFulls.Start start) {
         Merge merge = start.merge();
         return merge == null
                 ? new Answer.Planned(start.id(), 0, List.of(), 0, start.clusterId())

@@ -33,7 +33,7 @@ public final class Spread {
     /** Ticks in a row in which tasks failed and none ended. It then gives up, to say why, and is started again later. */
     private static final int FAILED_TICKS_MAX = 15;
 
-    private record Given(String hand, CompletableFuture<Answer> answer) {}
+    private record Given(String runner, CompletableFuture<Answer> answer) {}
 
     private final Crew crew;
     private final List<? extends Task> tasks;
@@ -81,9 +81,9 @@ public final class Spread {
             finished.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, trouble));
         } else {
             // Those that have died, or are nodes while there is a worker again.
-            Set<String> present = crew.hands().stream().map(Hand::name).collect(Collectors.toSet());
+            Set<String> present = crew.runners().stream().map(TaskRunner::name).collect(Collectors.toSet());
             List.copyOf(given.values()).stream()
-                    .filter(task -> !present.contains(task.hand()))
+                    .filter(task -> !present.contains(task.runner()))
                     .forEach(task -> task.answer().cancel(false));
             handOut(_ -> true);
         }
@@ -91,25 +91,25 @@ public final class Spread {
 
     /** In a random order, so that few tasks are spread too, and nobody who fails is always the first. */
     private void handOut(Predicate<String> mayGet) {
-        List<Hand> hands = crew.hands().stream()
-                .filter(hand -> mayGet.test(hand.name()))
+        List<TaskRunner> runners = crew.runners().stream()
+                .filter(runner -> mayGet.test(runner.name()))
                 .collect(Collectors.toCollection(ArrayList::new));
-        Collections.shuffle(hands, crew.term().random());
+        Collections.shuffle(runners, crew.term().random());
         Map<String, Integer> counts = new HashMap<>();
-        given.values().forEach(task -> counts.merge(task.hand(), 1, Integer::sum));
-        Deque<Hand> turns = new ArrayDeque<>(hands);
+        given.values().forEach(task -> counts.merge(task.runner(), 1, Integer::sum));
+        Deque<TaskRunner> turns = new ArrayDeque<>(runners);
         while (!turns.isEmpty() && !waiting.isEmpty() && !finished.isDone()) {
-            Hand hand = turns.remove();
-            if (counts.merge(hand.name(), 1, Integer::sum) <= hand.slots()) {
-                give(hand, waiting.removeFirst());
-                turns.add(hand);
+            TaskRunner runner = turns.remove();
+            if (counts.merge(runner.name(), 1, Integer::sum) <= runner.slots()) {
+                give(runner, waiting.removeFirst());
+                turns.add(runner);
             }
         }
     }
 
-    private void give(Hand hand, int index) {
-        CompletableFuture<Answer> coming = hand.perform(tasks.get(index), rate);
-        given.put(index, new Given(hand.name(), coming));
+    private void give(TaskRunner runner, int index) {
+        CompletableFuture<Answer> coming = runner.perform(tasks.get(index), rate);
+        given.put(index, new Given(runner.name(), coming));
         coming.whenComplete((answer, failure) -> {
             given.remove(index);
             Trouble why = failure != null
@@ -119,18 +119,18 @@ public final class Spread {
                 waiting.add(index);
                 finished.completeExceptionally(new StillframeException(
                         ErrorCode.UNAVAILABLE,
-                        hand.name() + " must be upgraded to compare a merged full with its inputs"));
+                        runner.name() + " must be upgraded to compare a merged full with its inputs"));
                 return;
             }
             if (why == null) {
-                onDone(hand, index, answer);
+                onDone(runner, index, answer);
                 return;
             }
             waiting.add(index);
             if (why.fatal()) {
                 finished.completeExceptionally(new StillframeException(ErrorCode.ERR, why.reason()));
             } else if (!coming.isCancelled()) {
-                trouble = hand.name() + ": " + why.reason();
+                trouble = runner.name() + ": " + why.reason();
             }
         });
     }
@@ -142,7 +142,7 @@ public final class Spread {
                 && !done.comparedInputs();
     }
 
-    private void onDone(Hand hand, int index, Answer answer) {
+    private void onDone(TaskRunner runner, int index, Answer answer) {
         trouble = null;
         failedTicks = 0;
         if (crew.term().leader().ended().isDone()) {
@@ -153,6 +153,6 @@ public final class Spread {
         if (waiting.isEmpty() && given.isEmpty()) {
             finished.complete(null);
         }
-        handOut(hand.name()::equals);
+        handOut(runner.name()::equals);
     }
 }

@@ -1,6 +1,6 @@
 package io.stillframe.backup.tasks;
 
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.JobRate;
 import io.stillframe.backup.work.Trouble;
 import java.time.Duration;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What the metadata leader knows of one {@link BackupWorker}, and the tasks that it has given it. */
-final class WorkerHand implements Hand {
+final class WorkerHand implements TaskRunner {
     private static final Duration SILENCE_MAX = Mailboxes.HEARTBEAT.multipliedBy(5);
     /** With tasks it reports in every period, and they wait for as long as it is taken for live. */
     private static final Duration SILENCE_WITH_TASKS_MAX = Mailboxes.PERIOD.multipliedBy(6);

@@ -3,7 +3,7 @@ package io.stillframe.backup.tasks;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.destination.SetupException;
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
@@ -121,12 +121,12 @@ final class Workers {
         return knowsWorkers;
     }
 
-    List<Hand> hands() {
+    List<TaskRunner> runners() {
         wanted = true;
         boolean anyIsSure = workers.values().stream().anyMatch(worker -> worker.isLive() && worker.hasBeaten());
         return workers.values().stream()
                 .filter(worker -> worker.isLive() && (worker.hasBeaten() || !anyIsSure))
-                .map(Hand.class::cast)
+                .map(TaskRunner.class::cast)
                 .toList();
     }
 

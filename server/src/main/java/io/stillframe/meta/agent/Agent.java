@@ -34,7 +34,7 @@ import io.stillframe.range.MetaLease;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.health.Reluctance;
 import io.stillframe.range.health.Ruling;
-import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
@@ -316,7 +316,7 @@ public final class Agent implements Cluster, AutoCloseable {
     public <R> CompletableFuture<R> callPeer(RpcCaller caller, Loop loop, int node, Call<R> call, Duration timeout) {
         String address = roster.addressOf(node);
         if (address != null && call instanceof Directive) {
-            return Errand.once(call, caller.wayTo(List.of(address), timeout));
+            return CallAttempts.once(call, caller.wayTo(List.of(address), timeout));
         }
         return address == null
                 ? Futures.on(loop, Futures.failed(ErrorCode.UNAVAILABLE, "node " + node + " has no known address"))

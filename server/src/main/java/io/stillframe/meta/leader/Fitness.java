@@ -2,8 +2,8 @@ package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.calls.Internal;
-import io.stillframe.meta.leader.Words.Cohort;
-import io.stillframe.meta.leader.Words.Word;
+import io.stillframe.meta.leader.LeaseholderReports.Cohort;
+import io.stillframe.meta.leader.LeaseholderReports.Word;
 import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.Topology;
@@ -68,7 +68,7 @@ final class Fitness {
     private final Members members;
     private final LongSupplier clock;
     private final RangeSurvey survey;
-    private final Words words;
+    private final LeaseholderReports words;
     private final Map<Integer, Internal.Condition> conditions = new HashMap<>();
     private final Map<Integer, Long> caughtUpNanos = new HashMap<>();
     private final Map<Integer, Long> reportedAt = new HashMap<>();
@@ -133,7 +133,7 @@ final class Fitness {
                         1, range.range().holdsKeys(), range.voters(), undisputed(range), availability(cohort)));
             }
         }
-        for (Words.Tally tally : words.tallies()) {
+        for (LeaseholderReports.Tally tally : words.tallies()) {
             Cohort cohort = tally.cohort;
             int ranges = tally.ranges() - taken.getOrDefault(cohort, 0);
             List<Integer> vouched = vouchedFor(cohort);
@@ -291,7 +291,7 @@ final class Fitness {
         outOfStepSinceNanos.keySet().removeIf(node -> !members.isLive(node));
         BitSet keepsUp = new BitSet();
         BitSet lags = new BitSet();
-        for (Words.Tally tally : words.tallies()) {
+        for (LeaseholderReports.Tally tally : words.tallies()) {
             Word word = freshWord(tally.cohort);
             for (int voter : tally.cohort.voters()) {
                 if (word != null && word.voters().contains(voter)) {

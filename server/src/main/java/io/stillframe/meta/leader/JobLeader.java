@@ -83,7 +83,7 @@ final class JobLeader implements MetaLeader {
         repeat(HISTORY_PERIOD, () -> {
             long now = clock.getAsLong();
             advanceHistory(now);
-            History.dateFounding(rows, now - (cluster.loop().nanoTime() - startNanos), control.isFirst);
+            GcThresholdRaiser.dateFounding(rows, now - (cluster.loop().nanoTime() - startNanos), control.isFirst);
         });
         cluster.startServices(this);
     }
@@ -185,13 +185,13 @@ final class JobLeader implements MetaLeader {
 
     @Override
     public boolean mayPrecedeFounding(long timestamp) {
-        long existedBy = Math.max(foundedAt(), rows.number(History.EXISTED_BY));
+        long existedBy = Math.max(foundedAt(), rows.number(GcThresholdRaiser.EXISTED_BY));
         return existedBy == 0 || timestamp < existedBy;
     }
 
     @Override
     public long foundedAt() {
-        return rows.number(History.FOUNDED_AT);
+        return rows.number(GcThresholdRaiser.FOUNDED_AT);
     }
 
     @Override
@@ -283,7 +283,7 @@ final class JobLeader implements MetaLeader {
     private void advanceHistory(long now) {
         Duration retention = settings().get(Setting.HISTORY_RETENTION);
         runningClock.look(now, retention);
-        History.advance(rows, retention, runningTime(now), this::isShortOfSpace);
+        GcThresholdRaiser.advance(rows, retention, runningTime(now), this::isShortOfSpace);
         long threshold = rows.gcThreshold();
         rows.settled().thenRun(() -> durableGcThreshold = Math.max(durableGcThreshold, threshold));
     }

@@ -19,7 +19,7 @@ public final class RangeSurvey {
     private static final int RANGES_PER_GAP_MIN = 1_000;
 
     final Directory directory = new Directory();
-    final Words words = new Words();
+    final LeaseholderReports words = new LeaseholderReports();
     private final Map<Integer, Hearing> hearings = new HashMap<>();
 
     /** The term that stores the directory's changes, if there is one. */

@@ -52,7 +52,7 @@ public final class Refounding {
         String settings = Leader.SETTINGS + "/" + Leader.CURRENT;
         Settings logged = read(rows, settings, Settings.class, Settings.DEFAULTS);
         put.accept(settings, doubted(view.settings().version() > logged.version() ? view.settings() : logged));
-        long collected = Math.max(gcThreshold, read(rows, numbers + History.THRESHOLD, Long.class, 0L));
+        long collected = Math.max(gcThreshold, read(rows, numbers + GcThresholdRaiser.THRESHOLD, Long.class, 0L));
         put.accept(
                 Rows.PROTECTIONS + "/" + Protection.OF_REPAIR,
                 new Protection(Protection.OF_REPAIR, collected, Protection.NEVER));

@@ -82,7 +82,7 @@ final class Rows {
     }
 
     long gcThreshold() {
-        return number(History.THRESHOLD);
+        return number(GcThresholdRaiser.THRESHOLD);
     }
 
     List<Protection> protections() {

@@ -77,6 +77,6 @@ final class RunningClock {
     }
 
     private static long saveNanos(Duration retention) {
-        return Math.min(SAVE_NANOS_MAX, retention.toNanos() / History.STEPS_PER_RETENTION);
+        return Math.min(SAVE_NANOS_MAX, retention.toNanos() / GcThresholdRaiser.STEPS_PER_RETENTION);
     }
 }

@@ -82,12 +82,12 @@ public final class ClusterTime {
         private final long startNanos = cluster.loop().nanoTime();
         private final Set<Integer> asked = new HashSet<>();
         private final Set<Integer> askedThroughOthers = new HashSet<>();
-        private final Coverage coverage;
+        private final SpanTiling coverage;
         private int lastToAnswer = RangeDescriptor.NO_NODE;
         private long highest;
 
         Gathering(Span span) {
-            coverage = new Coverage(span);
+            coverage = new SpanTiling(span);
         }
 
         /** Asks again until the spans are complete, since a lease that is changing hands is in nobody's answer. */

@@ -14,7 +14,7 @@ final class TimeCalls {
     /** No step of a change: see {@link TimeSaves}. It needs release 0.7.1. */
     record SaveTime(long timestamp) implements Call<Call.Ok> {}
 
-    /** {@code forCompany} if it is no step of a change, but a question of {@link Company}. */
+    /** {@code forCompany} if it is no step of a change, but a question of {@link IsolationCheck}. */
     record SurveyTime(List<Integer> silent, boolean forCompany) implements Call<Surveyed> {}
 
     /**

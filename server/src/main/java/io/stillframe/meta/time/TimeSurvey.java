@@ -257,12 +257,12 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
 
     /** Whether the silent nodes could take no write by themselves. The survey must have named them. */
     boolean coversKeyspace() {
-        Coverage coverage = new Coverage(Span.ALL);
+        SpanTiling coverage = new SpanTiling(Span.ALL);
         surveys().forEach(survey -> coverage.add(survey.covered()));
         return coverage.isComplete();
     }
 
-    /** Whether cluster time is lost, and the only silent node can be in no {@link Company} once the others are bound. */
+    /** Whether cluster time is lost, and the only silent node can be in no company (see {@link IsolationCheck}) once the others are bound. */
     boolean canOutlastTheSilent() {
         return silent().size() == 1
                 && binding().stream().anyMatch(this::isStuck)

@@ -80,7 +80,7 @@ public final class Timekeeper {
     private final Roster roster;
     private final TimelinePort timelines;
     private final TimeDoubt doubt;
-    private final Company company;
+    private final IsolationCheck company;
     private final int release;
 
     /** Later deaths do not count, or the first nodes of a slow start would outvote the rest. */
@@ -145,7 +145,7 @@ public final class Timekeeper {
         unmeasuredNanos = nextTurnNanos;
         savedTime = disk.savedTime();
         oldTimesEnd = foundingRelease >= Feature.NO_OLDER_NODES.release() ? Long.valueOf(0) : disk.savedOldTimesEnd();
-        company = new Company(cluster, roster, timelines);
+        company = new IsolationCheck(cluster, roster, timelines);
         cluster.handle(TimeCalls.SurveyTime.class, Role.NODE, this::answerSurvey);
         answer(TimeCalls.JoinDraft.class, call -> ok(timelines.joinDraft(call.draft(), call.startTime())));
         answer(TimeCalls.MeasureDraft.class, call -> measureDraft(call.draft()));

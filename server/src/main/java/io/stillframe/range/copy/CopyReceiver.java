@@ -115,7 +115,7 @@ public final class CopyReceiver {
     private final Vouching vouching;
     private final LogRoom room;
     private final Starvation starvation;
-    private final Stalls stalls;
+    private final StalledReplicas stalls;
     private final Flusher flusher;
     private final Executor background;
     private final Lifecycle lifecycle;
@@ -131,7 +131,7 @@ public final class CopyReceiver {
             StoreWriter writer,
             LogRoom room,
             Starvation starvation,
-            Stalls stalls,
+            StalledReplicas stalls,
             Flusher flusher,
             Executor background,
             Lifecycle lifecycle,

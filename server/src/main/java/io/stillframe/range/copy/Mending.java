@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 /**
  * Finds the replicas that damage touches, and moves their leases to others. Such a replica keeps its data, logs entries
  * and votes, until a leader that can spare it offers a copy. So damage on several nodes costs no range its majority.
- * {@link Stalls} sees to those that cannot wait so long.
+ * {@link StalledReplicas} sees to those that cannot wait so long.
  */
 public final class Mending {
     public static final Duration TICK = Duration.ofMillis(500);
@@ -56,7 +56,7 @@ public final class Mending {
     private final ReplicaScheduler scheduler;
     private final DamageWatch damage;
     private final Starvation starvation;
-    private final Stalls stalls;
+    private final StalledReplicas stalls;
     private final LeaseShedder leaseShedder;
     private final Comparisons comparisons;
     private final Executor background;
@@ -75,7 +75,7 @@ public final class Mending {
             ReplicaScheduler scheduler,
             DamageWatch damage,
             Starvation starvation,
-            Stalls stalls,
+            StalledReplicas stalls,
             LeaseShedder leaseShedder,
             Comparisons comparisons,
             Executor background) {

@@ -8,7 +8,7 @@ import io.stillframe.range.apply.LogRoom;
 import io.stillframe.range.compare.Comparisons;
 import io.stillframe.range.copy.CopyReceiver;
 import io.stillframe.range.copy.CopySender;
-import io.stillframe.range.copy.Stalls;
+import io.stillframe.range.copy.StalledReplicas;
 import io.stillframe.range.copy.Starvation;
 import io.stillframe.range.olddisk.Vouching;
 import io.stillframe.range.peer.Liveness;
@@ -26,7 +26,7 @@ import io.stillframe.range.replica.ReplicaServices;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.AbsentRanges;
 import io.stillframe.range.reshape.Lifecycle;
-import io.stillframe.range.reshape.Merges;
+import io.stillframe.range.reshape.RangeMerges;
 import io.stillframe.range.reshape.Tombstones;
 import io.stillframe.range.serve.Confirmations;
 import io.stillframe.range.state.Tombstone;
@@ -50,10 +50,10 @@ final class Inbox {
     private final TimeExchange timeExchange;
     private final LogRoom room;
     private final Starvation starvation;
-    private final Stalls stalls;
+    private final StalledReplicas stalls;
     private final PerLoop<Applier> appliers;
     private final Tombstones tombstones;
-    private final Merges merges;
+    private final RangeMerges merges;
     private final AbsentRanges absentRanges;
     private final CopySender copySender;
     private final Lifecycle lifecycle;
@@ -67,10 +67,10 @@ final class Inbox {
             TimeExchange timeExchange,
             LogRoom room,
             Starvation starvation,
-            Stalls stalls,
+            StalledReplicas stalls,
             PerLoop<Applier> appliers,
             Tombstones tombstones,
-            Merges merges,
+            RangeMerges merges,
             AbsentRanges absentRanges,
             CopySender copySender,
             Lifecycle lifecycle,

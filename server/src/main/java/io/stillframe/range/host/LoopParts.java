@@ -25,12 +25,12 @@ import io.stillframe.range.compare.Quarantine;
 import io.stillframe.range.copy.CopyReceiver;
 import io.stillframe.range.copy.CopySender;
 import io.stillframe.range.copy.Mending;
-import io.stillframe.range.copy.Stalls;
+import io.stillframe.range.copy.StalledReplicas;
 import io.stillframe.range.copy.Starvation;
 import io.stillframe.range.peer.Liveness;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.repair.LocalRepairs;
-import io.stillframe.range.repair.Workshop;
+import io.stillframe.range.repair.RebuildTools;
 import io.stillframe.range.replica.FlushPace;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.MarkTable;
@@ -46,8 +46,8 @@ import io.stillframe.range.reshape.AbsentRanges;
 import io.stillframe.range.reshape.EarlyProbes;
 import io.stillframe.range.reshape.LeaseShedder;
 import io.stillframe.range.reshape.Lifecycle;
-import io.stillframe.range.reshape.Merges;
 import io.stillframe.range.reshape.RangeChanger;
+import io.stillframe.range.reshape.RangeMerges;
 import io.stillframe.range.reshape.Remnants;
 import io.stillframe.range.reshape.Tombstones;
 import io.stillframe.range.serve.Confirmations;
@@ -98,7 +98,7 @@ final class LoopParts implements Replica.Events {
     final LocalRepairs repairs;
 
     private final NodeParts shared;
-    private final Merges merges;
+    private final RangeMerges merges;
     private final Tombstones tombstones;
 
     LoopParts(RangeHostConfig config, NodeParts shared, RandomGenerator random, RangeStore stored) {
@@ -131,7 +131,7 @@ final class LoopParts implements Replica.Events {
         parcels = new Parcels(node, replicas, shared.store, liveness, flusher);
 
         EarlyProbes earlyProbes = new EarlyProbes(loop);
-        merges = new Merges(node, messenger, clock);
+        merges = new RangeMerges(node, messenger, clock);
         tombstones = new Tombstones(replicas, wal, writer, scheduler, flusher);
         TailReplay tails = new TailReplay(node, shared.store, shared.background, shared.damage);
         remnants = new Remnants(services, writer, tails, tombstones);
@@ -174,9 +174,9 @@ final class LoopParts implements Replica.Events {
                 shared.background,
                 leaseShedder,
                 comparisons);
-        Workshop shop = new Workshop(
+        RebuildTools shop = new RebuildTools(
                 node, replicas, remnants, shared.store, writer, tails, shared.damage, flusher, lifecycle, clock);
-        Stalls stalls = new Stalls(services, replicas, shared.room, shop::readThrough);
+        StalledReplicas stalls = new StalledReplicas(services, replicas, shared.room, shop::readThrough);
         Starvation starvation = new Starvation(loop);
         copyReceiver = new CopyReceiver(
                 services,

@@ -13,12 +13,12 @@ import io.stillframe.range.hold.Holds;
 import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
-import io.stillframe.range.state.Heirs;
 import io.stillframe.range.state.LogPosition;
 import io.stillframe.range.state.MetaRows;
 import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.Remains;
+import io.stillframe.range.state.RepairedStates;
 import io.stillframe.range.state.Trust;
 import io.stillframe.runtime.Futures;
 import io.stillframe.storage.Store;
@@ -38,12 +38,12 @@ public final class LocalRepairs implements RepairPort {
 
     private static final Duration IDLE_PAUSE = Duration.ofMillis(10);
 
-    private final Workshop shop;
+    private final RebuildTools shop;
     private final ReplicaTable replicas;
     private final ReplicaTable remnants;
     private final ReadThroughs readThroughs;
 
-    public LocalRepairs(Workshop shop) {
+    public LocalRepairs(RebuildTools shop) {
         this.shop = shop;
         this.replicas = shop.replicas();
         this.remnants = shop.remnants().table;
@@ -73,7 +73,7 @@ public final class LocalRepairs implements RepairPort {
                     .mapToLong(replica -> replica.id)
                     .reduce(Math.max(shop.writer().highestBuriedId(), replicas.replay.highestUnbornId()), Math::max);
             List<FenceSeen> fences = replicasAndRemnants()
-                    .flatMap(replica -> Heirs.fencesIn(replica.shape()))
+                    .flatMap(replica -> RepairedStates.fencesIn(replica.shape()))
                     .distinct()
                     .toList();
             Replica group = replicas.get(RangeDescriptor.META_ID);
@@ -185,7 +185,7 @@ public final class LocalRepairs implements RepairPort {
 
     @Override
     public CompletableFuture<Optional<Founded>> founded(long rangeId) {
-        return shop.systemRow(BuildingSite.recordOf(rangeId))
+        return shop.systemRow(RangeRebuild.recordOf(rangeId))
                 .thenApply(row -> row.map(json -> Json.fromBytes(json, Founded.class)));
     }
 
@@ -214,7 +214,7 @@ public final class LocalRepairs implements RepairPort {
                             custody.resume();
                             return completedFuture(Optional.empty());
                         }
-                        return BuildingSite.on(shop, custody, ranges).thenApply(Optional::of);
+                        return RangeRebuild.on(shop, custody, ranges).thenApply(Optional::of);
                     }));
         });
     }
@@ -239,7 +239,7 @@ public final class LocalRepairs implements RepairPort {
             List<Custody> hollow = ranges.stream()
                     .map(range -> shop.lifecycle().hollow(range).hold(Custody.Reason.REPAIR))
                     .toList();
-            return shop.write(_ -> {}).thenApply(_ -> BuildingSite.empty(shop, ranges, hollow));
+            return shop.write(_ -> {}).thenApply(_ -> RangeRebuild.empty(shop, ranges, hollow));
         });
     }
 
@@ -272,7 +272,7 @@ public final class LocalRepairs implements RepairPort {
                     epoch,
                     epoch,
                     Math.max(former.log.lastTimestamp(), shop.clock().stamp()));
-            RangeState heir = Heirs.of(group, position, null, new Holds(), List.of(), Past.NONE);
+            RangeState heir = RepairedStates.of(group, position, null, new Holds(), List.of(), Past.NONE);
             return holding(
                     former,
                     custody -> loggedRows(former)

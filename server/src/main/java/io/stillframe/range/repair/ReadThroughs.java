@@ -21,12 +21,12 @@ final class ReadThroughs {
         DAMAGED
     }
 
-    private final Workshop shop;
+    private final RebuildTools shop;
     private final Map<Replica, Verdict> verdicts = new WeakHashMap<>();
     private final Deque<CompletableFuture<?>> lanes =
             new ArrayDeque<>(Collections.nCopies(AT_ONCE_MAX, CompletableFuture.allOf()));
 
-    ReadThroughs(Workshop shop) {
+    ReadThroughs(RebuildTools shop) {
         this.shop = shop;
     }
 

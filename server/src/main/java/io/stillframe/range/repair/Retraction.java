@@ -34,7 +34,7 @@ final class Retraction {
             List<Version> own,
             @Nullable Cursor next) {}
 
-    private final Workshop shop;
+    private final RebuildTools shop;
     private final RangeState state;
     private final Span span;
     private final Store.Snapshot snapshot;
@@ -43,7 +43,7 @@ final class Retraction {
     private final boolean possible;
 
     /** Waits for the disk. */
-    private Retraction(Workshop shop, RangeState state, Store.Snapshot snapshot) {
+    private Retraction(RebuildTools shop, RangeState state, Store.Snapshot snapshot) {
         this.shop = shop;
         this.state = state;
         this.snapshot = snapshot;
@@ -61,7 +61,7 @@ final class Retraction {
     }
 
     /** Gives whether the replica now has exactly its own versions. If not, it stays overtaken. */
-    static CompletableFuture<Boolean> of(Workshop shop, Replica replica) {
+    static CompletableFuture<Boolean> of(RebuildTools shop, Replica replica) {
         if (replica.trust() != Trust.OVERTAKEN) {
             return completedFuture(true);
         }

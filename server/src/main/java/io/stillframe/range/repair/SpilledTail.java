@@ -30,7 +30,7 @@ final class SpilledTail {
     private static final Knob IN_MEMORY = Knob.limit("bytes of a log's tail in memory", 8 << 20);
     private static final PageLimits STEP = new PageLimits(1 << 20, 8 << 10);
 
-    private final Workshop shop;
+    private final RebuildTools shop;
     private final Replica replica;
     private final Span span;
     private final Remains remains;
@@ -43,7 +43,7 @@ final class SpilledTail {
     private long surplus;
 
     /** {@code inside} picks the keys of the new ranges. */
-    SpilledTail(Workshop shop, Replica replica, Remains remains, Predicate<Key> inside) {
+    SpilledTail(RebuildTools shop, Replica replica, Remains remains, Predicate<Key> inside) {
         this.shop = shop;
         this.replica = replica;
         this.span = replica.shape().span();

@@ -61,7 +61,7 @@ public final class Lifecycle implements Applier.Listener {
     private final StoreWriter writer;
     private final ReplicaServices services;
     private final Replica.Events events;
-    private final Merges merges;
+    private final RangeMerges merges;
     private final Tombstones tombstones;
     private final Remnants remnants;
 
@@ -70,7 +70,7 @@ public final class Lifecycle implements Applier.Listener {
             Replica.Events events,
             ReplicaTable replicas,
             StoreWriter writer,
-            Merges merges,
+            RangeMerges merges,
             Tombstones tombstones,
             EarlyProbes earlyProbes,
             Remnants remnants) {

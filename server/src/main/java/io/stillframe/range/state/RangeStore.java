@@ -350,7 +350,7 @@ public final class RangeStore {
             versions.forEach(batch::put);
             MetaRows.write(rows, batch);
             for (RangeState heir : heirs) {
-                Heirs.leftToUndo(heir).forEach(batch::clear);
+                RepairedStates.leftToUndo(heir).forEach(batch::clear);
                 heir.publishHolds();
                 page.save(heir);
             }

@@ -9,7 +9,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaView;
-import io.stillframe.range.state.Heirs;
+import io.stillframe.range.state.RepairedStates;
 import io.stillframe.trace.Stage;
 import io.stillframe.trace.Trace;
 import java.time.Duration;
@@ -58,7 +58,7 @@ final class Transaction {
     private final Coordinator coordinator;
     private final Consumer<Response> reply;
     private final long lostBeforeNanos;
-    private @Nullable Try current;
+    private @Nullable PrepareRound current;
     private KeyLines.@Nullable Place place;
     private long serial;
     private State state = State.TRYING;
@@ -174,13 +174,13 @@ final class Transaction {
         } else if (predatesRepair(attempt, view)) {
             answer(new Response.Failure(ErrorCode.ISSUED_TOO_LONG_AGO, "its range has been repaired since"));
         } else if (unmet) {
-            current = new Try(coordinator, this, decider, view, stride);
+            current = new PrepareRound(coordinator, this, decider, view, stride);
             current.probe();
         } else if (hasScans() || takeTurn(view)) {
             trace.begin(Stage.PREPARE);
             triedNanos = coordinator.loop.nanoTime();
             boolean hadConflict = stride.followsAConflict();
-            current = new Try(coordinator, this, decider, view, stride);
+            current = new PrepareRound(coordinator, this, decider, view, stride);
             current.begin();
             inOrder.setStalled(hadConflict);
         } else {
@@ -208,7 +208,7 @@ final class Transaction {
 
     /** Its receipt may then have been lost, while its other parts stand. */
     static boolean predatesRepair(Request.Attempt attempt, ReplicaView decider) {
-        return Heirs.isRepairedSince(decider.shape(), attempt.routingKey(), attempt.firstSentAt());
+        return RepairedStates.isRepairedSince(decider.shape(), attempt.routingKey(), attempt.firstSentAt());
     }
 
     private boolean takeTurn(ReplicaView view) {

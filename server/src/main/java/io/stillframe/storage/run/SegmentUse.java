@@ -23,7 +23,7 @@ final class SegmentUse {
     private record Share(int slices, long bytes, int ceilings) {}
 
     /** It keeps only the state's pins, since a compaction can replace thousands of long runs before the files go. */
-    private record Retired(Pins pins, List<Segment> unused) {}
+    private record Retired(PinCount pins, List<Segment> unused) {}
 
     Set<Segment> segments() {
         return shares.keySet();

@@ -28,7 +28,7 @@ public final class Stored {
     private final Engine.View engine;
     private final long generation;
 
-    private final Pins pins = new Pins();
+    private final PinCount pins = new PinCount();
 
     Stored(List<Run> runs, RecentKeys.View recentKeys, Engine.View engine, long generation) {
         this.generation = generation;
@@ -103,7 +103,7 @@ public final class Stored {
         }
     }
 
-    Pins pins() {
+    PinCount pins() {
         return pins;
     }
 }

@@ -53,8 +53,8 @@ class ParcelFeedTest {
     @MethodSource("actions")
     void itReportsExactlyWhatWasCommittedWhicheverActionIsRefused(int refused) {
         actionsUntilRefusal = refused;
-        Feed feed = new ParcelFeed(
-                new Courier(cluster(), post(), new SplittableRandom(1), 1),
+        SpanWriter feed = new ParcelFeed(
+                new ParcelCourier(cluster(), post(), new SplittableRandom(1), 1),
                 new Blocking(new CollectionThreads(loop, () -> loop), "backups"),
                 new Throttle(Flow.unlimited()),
                 _ -> new Rows(),
@@ -63,7 +63,7 @@ class ParcelFeedTest {
         long reportedRows = 0;
         int resume = 0;
         while (resume < ROWS) {
-            CompletableFuture<Feed.Step> step = feed.next(1000);
+            CompletableFuture<SpanWriter.Step> step = feed.next(1000);
             for (int turn = 0; turn < 100 && !step.isDone(); turn++) {
                 simulator.runFor(Duration.ofMillis(1));
             }

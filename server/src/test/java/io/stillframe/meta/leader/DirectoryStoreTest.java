@@ -94,7 +94,9 @@ class DirectoryStoreTest {
                 .containsExactlyInAnyOrder(ranges);
         assertThat(ranges)
                 .allMatch(range -> survey.directory.get(range.id()).range().equals(range));
-        assertThat(survey.words.tallies().stream().mapToInt(Words.Tally::ranges).sum())
+        assertThat(survey.words.tallies().stream()
+                        .mapToInt(LeaseholderReports.Tally::ranges)
+                        .sum())
                 .isEqualTo(ranges.length);
         assertThat(survey.directory.gaps()).isEmpty();
     }

@@ -2,7 +2,7 @@ package io.stillframe.meta.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.backup.jobs.Term;
+import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Json;
 import io.stillframe.runtime.Loop;

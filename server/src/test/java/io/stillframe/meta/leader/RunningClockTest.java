@@ -20,7 +20,9 @@ class RunningClockTest {
     private final Loop loop = new Simulator(1).newMachine("node").start().newLoop("jobs");
 
     RunningClockTest() {
-        rows().changes().set(History.THRESHOLD, UPGRADE - USUAL.toNanos()).commit();
+        rows().changes()
+                .set(GcThresholdRaiser.THRESHOLD, UPGRADE - USUAL.toNanos())
+                .commit();
     }
 
     @Test

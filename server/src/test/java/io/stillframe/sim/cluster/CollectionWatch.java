@@ -3,8 +3,8 @@ package io.stillframe.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Contents;
-import io.stillframe.archive.Period;
+import io.stillframe.archive.chain.Contents;
+import io.stillframe.archive.chain.Period;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;

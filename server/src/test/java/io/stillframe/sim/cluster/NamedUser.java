@@ -5,7 +5,7 @@ import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.UserCalls;
 import io.stillframe.node.UserNetwork;
 import io.stillframe.protocol.Key;
-import io.stillframe.rpc.Errand;
+import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -90,7 +90,7 @@ final class NamedUser implements Activity {
     private void allow(List<Key> further, Runnable then) {
         List<Key> written =
                 Stream.concat(world.keys().all.stream(), further.stream()).toList();
-        Errand.once(
+        CallAttempts.once(
                         new UserCalls.SetUser(NAME, List.of(Key.EMPTY), written, false),
                         administrator.wayTo(List.of(simulator.pick(world.shape().addresses())), COMMAND_TIMEOUT))
                 .whenComplete((_, failure) ->

@@ -3,7 +3,7 @@ package io.stillframe.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Contents;
+import io.stillframe.archive.chain.Contents;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.BorrowedId;

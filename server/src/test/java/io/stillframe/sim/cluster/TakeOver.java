@@ -3,7 +3,7 @@ package io.stillframe.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.Chain;
+import io.stillframe.archive.chain.Chain;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;

@@ -1,0 +1,54 @@
+package io.stillframe.archive.prune;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a cluster's backups must stay, besides the pinned ones.
+ *
+ * @param keepFrom every restore to this time or later must stay possible
+ * @param inUse ids that the cluster's own jobs are reading, in this collection or any other
+ * @param now for telling whether a reader's hold has expired
+ * @param beingProved the merged full that is being compared with the cluster, if any
+ * @param tiers the older fulls that stay
+ * @param ago gives the time that is surely so long ago, even if clocks have jumped
+ * @param predecessors the former owners whose backups age with this cluster's, since they are its past
+ */
+public record Retention(
+        String clusterId,
+        long keepFrom,
+        Set<String> inUse,
+        long now,
+        @Nullable String beingProved,
+        Tiers tiers,
+        ToLongFunction<Duration> ago,
+        Set<String> predecessors) {
+    public Retention(
+            String clusterId,
+            long keepFrom,
+            Set<String> inUse,
+            long now,
+            @Nullable String beingProved,
+            Tiers tiers,
+            ToLongFunction<Duration> ago) {
+        this(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, Set.of());
+    }
+
+    public Retention(String clusterId, long keepFrom, Set<String> inUse, long now) {
+        this(clusterId, keepFrom, inUse, now, null, Tiers.NONE, age -> now - age.toNanos());
+    }
+
+    public Retention after(Set<String> formerOwners) {
+        return new Retention(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, formerOwners);
+    }
+
+    /** Whose backups it applies to, its own cluster first. */
+    public List<String> clusters() {
+        return Stream.concat(Stream.of(clusterId), predecessors.stream().sorted())
+                .toList();
+    }
+}
