@@ -225,3 +225,4 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Features drawn together in the simulator](features-drawn-together.md) | One seed that draws features freely, and what it found |
 | [What the tests of 0.8.0 check](what-the-tests-check.md) | Each scenario, fault and check, and the tests behind each guarantee |
 | [The time that all tests take](test-time.md) | The order of CI's checks, and the compiler's flags |
+| [Names and rooms](names-and-rooms.md) | How `archive` and `backup.jobs` were divided, and the old and new names of classes |
