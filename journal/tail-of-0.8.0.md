@@ -158,6 +158,26 @@ With 24 million keys, four windows beside the first full in each state, and one 
 After a restore the compilers took 8 µs an operation, so serving code that was still being compiled is the likely cause. With transfers, windows had 23 to 55 ms in one start, and 16 to 21 in another.
 The nodes were then three quarters busy, and `why-slow` gave 71% of the slowest requests' time to waiting for cores.
 
+### Beside 0.6.0, after all that
+
+0.6.0 and `7fc99033` ran in turn at real size, three times each. No request failed. **0.8.0 does not beat 0.6.0:** not by the worst runs, and not by the two in which the host stole next to nothing.
+
+| In run order | 0.6.0 | 0.8.0 | 0.6.0 | 0.8.0 | 0.6.0 | 0.8.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| **Worst window beside the first full, ms** | **155** | **16.0** | **12.0** | **305** | **38.1** | **26.6** |
+| Stolen by the host in that window, % | 11.7 | 0 | 0.2 | 9.4 | 1.3 | 2.4 |
+| A bare sync's p99 in that window, ms | 14.0 | 3.5 | 4.1 | 19.6 | 4.9 | 6.3 |
+| Best window beside the full, ms | 14.8 | 9.3 | 7.4 | 12.2 | 11.7 | 10.8 |
+| Worst window with no backup, ms | 80 | 14.9 | 8.4 | 26.9 | 15.0 | 18.7 |
+| Median write, ms | 6.5 | 4.2 | 4.3 | 8.5 | 5.7 | 4.9 |
+| Longest stall, ms | 276 | 45 | 49 | 483 | 106 | 59 |
+| Backup, MB/s a node | 38 | 41 | 42 | 34 | 41 | 40 |
+| Serving CPU, µs | 104 | 127 | 91 | 132 | 99 | 128 |
+| The load, s | 467 | 357 | 278 | 321 | 299 | 342 |
+
+No window shows a stall of the node's own any more. Every one of this mix over 37 ms had a percent or more stolen. But 0.8.0 takes over a quarter more CPU, half of that by not resting, and so has less to spare when the host takes some.
+Whether rests should begin sooner then was not tried. After the first of its runs, the ledger's mix had 38.1 ms beside a later full and 23.8 alone, with nothing stolen. That is 2.4 times the other mix, where twice is allowed.
+
 ### What stops it near 9 ms
 
 The slowest 1% of writes are mostly conditional updates, which are a cold get and then a put. With three nodes' 52,000 reads a second on the one disk, a get's p99 is 4.5 ms and a bare sync's 2 to 3.
