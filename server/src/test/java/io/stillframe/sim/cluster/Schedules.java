@@ -4,6 +4,8 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.MergeId;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
@@ -76,13 +78,16 @@ final class Schedules {
     /** On a healed cluster the schedule must go on by itself. */
     void finish() {
         int before = seen.size();
-        simulator.await("a scheduled backup", patience(), () -> seen.size() > before);
         if (continuous) {
+            simulator.await("a scheduled backup", patience(), () -> seen.size() > before);
             int earlier = seen.size();
             simulator.await(
                     "a round",
                     patience(),
                     () -> seen.values().stream().skip(earlier).anyMatch(Schedules::isRound));
+        } else {
+            new ExportWait(simulator, exportRate(), unsavedBytes(), this::scannedBytes)
+                    .await("a scheduled backup", () -> seen.size() > before);
         }
         List<String> warnings = terminal.call(new Admin.GetStatus()).warnings();
         if (warnings.stream().anyMatch(warning -> warning.contains("differ from the cluster"))) {
@@ -102,19 +107,29 @@ final class Schedules {
      * export.rate} that alone can take minutes.
      */
     private Duration patience() {
-        if (!continuous) {
-            return Terminal.PATIENCE;
-        }
+        return Terminal.PATIENCE.plusSeconds(unsavedBytes() / exportRate());
+    }
+
+    private long unsavedBytes() {
         long saved = seen.values().stream()
                 .filter(backup -> backup.kind() == Kind.INCREMENTAL)
                 .mapToLong(BackupSummary::asOf)
                 .max()
                 .orElse(0);
-        long unsavedBytes = world.ledger().select(Span.ALL, Selection.changes(saved, Long.MAX_VALUE)).stream()
+        return world.ledger().select(Span.ALL, Selection.changes(saved, Long.MAX_VALUE)).stream()
                 .mapToLong(Version::logicalBytes)
                 .sum();
-        long rate = new Settings(0, new TreeMap<>(world.shape().settings())).get(Setting.EXPORT_RATE);
-        return Terminal.PATIENCE.plusSeconds(unsavedBytes / rate);
+    }
+
+    private long exportRate() {
+        return new Settings(0, new TreeMap<>(world.shape().settings())).get(Setting.EXPORT_RATE);
+    }
+
+    private long scannedBytes() {
+        return terminal.call(new JobCalls.ListJobs()).jobs().stream()
+                .filter(job -> Objects.equals(job.schedule(), schedule))
+                .mapToLong(JobInfo::scannedBytes)
+                .sum();
     }
 
     private void keepLooking() {
