@@ -145,6 +145,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [An abandoned drill went on restoring](an-abandoned-drill-goes-on.md)
 - [A round that an incremental overtook lost its history](an-overtaken-round-loses-its-history.md)
 - [A late full passed for the backup of a switchover's last write](late-full-hides-the-last-round.md)
+- [The `free` scenario asked a schedule to be faster than `export.rate`](free-scenario-outruns-a-schedules-rate.md)
 
 ## Backups and collections
 
@@ -498,6 +499,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [`EXEC` committed across a repair that was run a second time](repeated-repair-makes-no-branch.md)
 - [`status` offered a repair that can lose writes, where `node lost` was enough](status-offers-a-repair-before-node-lost.md)
 - [During an online restore, a repair's plan promised writes that the repair then dropped](repair-plan-trusts-an-unfilled-survivor.md)
+- [The checker expected history that a repair had given up](checker-expects-history-that-a-repair-gave-up.md)
 
 ## Change feeds and breaks in history
 
