@@ -201,6 +201,10 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [What the fixes of 0.7.1 cost](cost-of-0.7.1.md) | The fixes, timed against 0.7.0 |
 | [Where the main job's time goes](where-the-time-goes.md) | A backup and a restore on sixty machines, beside their limits |
 | [Comparing builds at real size](comparing-builds.md) | Loading at once, measuring in turn, and probes of the host |
+| [Version 0.8.0 on separate machines](separate-machines-for-0.8.0.md) | Real power cuts, and the stalls of sixty nodes |
+| [The notes of releases 0.1.0 to 0.7.1](earlier-releases.md) | What each changed, and its upgrade steps |
+| [The performance page before 0.8.0](performance-before-0.8.0.md) | Figures that were not measured again |
+| [The figures of release 0.8.0](figures-of-0.8.0.md) | Every run, beside the peers and 0.6.0 |
 
 ## Testing and tools
 
@@ -226,3 +230,5 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [What the tests of 0.8.0 check](what-the-tests-check.md) | Each scenario, fault and check, and the tests behind each guarantee |
 | [The time that all tests take](test-time.md) | The order of CI's checks, and the compiler's flags |
 | [Names and rooms](names-and-rooms.md) | How `archive` and `backup.jobs` were divided, and the old and new names of classes |
+| [One harness](one-harness.md) | One package, seven commands, and a brief run of each in CI |
+| [The last check of 0.8.0](last-check-of-0.8.0.md) | Each promise against the clients' record |

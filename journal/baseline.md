@@ -41,7 +41,7 @@ send and time is the same in both, except that the later generator fetches all r
 | Keys checked against the clients' record | 23,666 | 23,211 | 24,921 | 23,666 |
 
 It was run again with `export.rate` 200MiB. Those figures, and the current ratios to them, are in
-[docs/performance.md](../docs/performance.md#a-backup-under-load).
+[docs/performance.md](performance-before-0.8.0.md#a-backup-under-load).
 
 ## A flaw in the comparison
 

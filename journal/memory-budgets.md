@@ -92,7 +92,7 @@ The manual leaves these details out, since no user acts on them.
 |---|--:|---|
 | `store`: caches and memtables | 31% | Less is cached |
 | `log`: recent entries | 4% | They are read from disk |
-| `requests` to the node's ranges | 7% | Refused. Reads, small writes and large requests each have a part, and the connections that hold most are refused first. The outcomes of transactions may take 1% more |
+| `requests` to the node's ranges | 7% | Refused. Reads, small writes and large requests each have a part, and the connections that hold most are refused first. The prepares and outcomes of transactions may take 2% more |
 | `commands` of the Redis protocol | 8% | Slowed or refused |
 | `replies`, and rows of reads that wait for other ranges | 4% | Large ones are refused |
 | `conditions`: values fetched for conditional writes | 1% | Fewer are fetched at once |

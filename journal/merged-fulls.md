@@ -209,6 +209,22 @@ Two runs followed that fix, each on twelve cores that the whole test suite was u
 In the second, fulls and incrementals were level. But 17 rounds were waiting to be deleted on the last evening, against 7 the day before, and seven went a second later. They had piled up while
 the worker was away, and the nodes merged, pruned and read back. We did not find out which of those they waited for.
 
+### What the rounds waited for
+
+A log line for each task and deletion showed [three causes](bugs/folded-rounds-wait-for-other-work.md). These are all the runs before and after their fixes. Each had four cores, half of what the run asks for, on a busy machine.
+
+| Build | Options | The collection's days, MB | Most rounds at once | Result |
+|---|---|---|--:|---|
+| Before, with that logging | `--all-options` | 35, 100, 121, 141 | 18 | Stopped during its restores. Disk use would have **failed** it |
+| After, with that logging | `--all-options` | 32, 87, 117, 138 | 15 | **Failed** on disk use alone. Its 77 restores were exact |
+| After | `--merge --continuous` | 31, 79, 82 | 9 | **Passed,** as no run on four cores had |
+
+In the second run the last evening had fewer rounds than the one before. The growth was a merged full and a day's incrementals. The cores were saturated, so the first two merges ended 80 and 75 s after they fell due,
+and the second was not proved by the last evening. The nodes' slices take 10 to 20 s at the run's `--rate`, and a starved worker's as long. On twelve cores, beside other work, `--all-options` then **passed** at its first try (cc7f8982): the days had 41, 79, 105 and 105 MB, two drills passed, and all 176 restores from both places were exact.
+
+That run also waited for two drills, in place of one. Both passed, but they ended 24 and 64 s after the days. No drill ended during them, since each lost its worker or its leader.
+The wait was not kept: the schedule prunes on meanwhile, so the ten random moments fell into two seconds after the last write.
+
 ## Merging is still not the default
 
 It was to become the default once `--merge --continuous` passed every time. One more run, on four cores of a machine with a load of about 100, **failed** before its

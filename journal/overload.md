@@ -153,6 +153,9 @@ These are all our runs of `python3 -m faults local --seconds 70 --faults overloa
 
 Release 0.6.0 was not run, since it has no transactions. Where one transaction alone takes over about 5 s, a timeout is still possible.
 
+**After an outage** cold nodes set the pace by which the outage's backlog is judged. In `OverloadTest`, after 8 s without answers and 5 s of slow ones, 47 of 1,400 writes are refused.
+The line itself ends 196 writes where their order allows 200. The wait could be excused, as after a switchover. That was not tried: on nodes that stay slow it turns refusals at 2 s into refusals at 10 s.
+
 **A gap in the test.** In all five runs the flood's six Java clients sent nothing: their JVM had not started by the time the Redis flood ended. The checker does not notice that.
 
 ## The client's windows in 0.8.0

@@ -31,6 +31,8 @@ These were reasoned, and only the last was built. Its price is that a cancel lea
 
 Beyond the retention, values still have their timestamps, so only deletes need a reference. The best is the former source's own state at T, and then its backup of that. At first only the backup was tried, and a `free` seed with a repair and four hours of retention missed two deletes. If that has been pruned, the successor's rows
 that are stamped up to its birth stand in. A key that one side deleted long ago and the other has overwritten then leaves no trace anywhere.
+The rows of a load that was running at the fork look like rows that the successor has overwritten: stamped before the fork, and not among those that it inherited. At first the file lacked them.
+Listing all such rows would invite an operator to put old values over the successor's new ones, and the job's row may have expired by then. So the ranges are asked, whose lifted fences never expire.
 Any node compares a part, and keeps nothing between pages, so the command spreads the work and survives a node's loss.
 
 ## Its schedules
@@ -57,4 +59,4 @@ The manual leaves these details out, since no user acts on them.
 | The command is cut off | Nothing has been dropped. Repeat it |
 | You change your mind before step 3 | `job cancel` leaves the keys as they were, and `reopen` serves them |
 | The fork is older than `history.retention`, or `range repair` has run since | The command and then the job compare every key with the collection. Of the writes that are no longer in the history, the file has each key's last. Such a delete has the time at which the history starts |
-| Neither its history nor its backups have the fork's state | The file lacks the old deletes of keys that the successor has written since |
+| Neither its history nor its backups have the fork's state | The file lacks the old deletes of keys that the successor has written since. [The command and the file say so](bugs/dropped-file-hides-missing-deletes.md) |

@@ -28,3 +28,4 @@ takes its leases, which spares the extra hop. The client keeps the relay open un
 **Cost.** One read of a volatile field for each request on a direct connection. No frame, timer or change of thread.
 
 **Limits.** A client's own lossy or slow path to one node is not reported, and not avoided. Clients of 0.7.1 still get errors. Jobs' calls between nodes are not relayed.
+The evidence [ends with the clients that gave it](bugs/unreachable-node-outlived-its-only-witness.md).

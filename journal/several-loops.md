@@ -39,7 +39,7 @@ Several would have changed the order of layers, on which every read rests.
 ## Measurements
 
 **The target of 550,000 puts on eight cores was met in two of three short runs. Sixteen cores add only 1 to 15%.** Those runs were of 76bacf06 on a quiet machine, and are in
-[the manual](../docs/performance.md#a-nodes-peak-of-puts). A time limit cut each run of 0.6.0 short on sixteen cores, where two first windows had 228,000 and 223,000.
+[the manual](performance-before-0.8.0.md#a-nodes-peak-of-puts). A time limit cut each run of 0.6.0 short on sixteen cores, where two first windows had 228,000 and 223,000.
 
 The earlier figures below are single runs of `bench/scale-up --dir /dev/shm`, five or six seconds each, with 1,024 requests in flight for each core unless stated. That is too short
 for compaction to count: with three nodes at 410,000 its one thread was already 87% busy.

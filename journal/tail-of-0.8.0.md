@@ -183,3 +183,9 @@ Whether rests should begin sooner then was not tried. After the first of its run
 The slowest 1% of writes are mostly conditional updates, which are a cold get and then a put. With three nodes' 52,000 reads a second on the one disk, a get's p99 is 4.5 ms and a bare sync's 2 to 3.
 A log batch makes three trips there, for its writes, the inode and the flush, and takes 1.7 to 2.1 ms on average with its wait for the batch before. So the mean of a conditional update is already 5 ms, the goal for its p99.
 With a disk for each node, or a file system with a journal, it should be less. That was not measured.
+
+## The release's runs
+
+[Three more pairs](figures-of-0.8.0.md#the-main-number) met no stolen time, and gave 41.0, 14.7 and 26.5 ms against 8.8, 9.3 and 12.9. So blaming the host, above, was only part of the truth.
+Without a backup 0.8.0 is as good as 0.6.0 in its worst window; the backup itself now shows. In the worst run a bare sync slowed from 2.5 to 8.8 ms along with the writes.
+Two changes lie in that direction and were never timed alone at real size: exports write a folder's files past the page cache, on the nodes' own disk here, and range loops no longer rest. Both are guesses.

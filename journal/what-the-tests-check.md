@@ -141,7 +141,7 @@ name the moment that it holds. A promoted one is then rolled back to random mome
 | `rolled-back-unseen` | Puts a node's volume back to a snapshot, while the only peer that saw it go further is down |
 | `power-cut`, `power-cut-all` | Drops all that a minority, or every node, has not synced, just as a store or log file appears or goes |
 | `truncation`, `truncation-all` | Fills the log, and cuts the power as it drops its oldest file |
-| `upgrade` | Restarts one node on the new build. The Java clients stay on the old one |
+| `upgrade`, `go-back`, `finalize` | Restarts one node on the other build, or with `--upgrade-by` stops or kills all; then finalizes. The Java clients stay on the old one |
 | `damaged-log`, `damaged-table`, `torn-tail` | Flips a byte, or leaves half a write at the end of the log |
 | `full-disk`, `failed-disk` | Fills a node's file system, or makes every write and fsync of a running node fail |
 | `cut`, `cut-one-way`, `cut-one-link`, `cut-all` | Drops a minority's packets, one node's calls in one direction, one link, or most links |

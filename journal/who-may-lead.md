@@ -67,7 +67,7 @@ and that and its far zone are left out above. In a fourth, p99 was 10 s before t
 - **A pause came back once more.** After a flapping node had resigned, one later half second had a p99 of 230 ms. We took that for clients' routes to cold ranges, which were mended in bulk only after a late answer.
   Sixteen redirects in a second now do that too (`Successors`), and the spike was not seen again. The cause was not traced.
 - **Noise hid a flapping node** until its third pause, in the crowded run. Its figure left its first pause out, while its peers' counted every small gap. Counting the first in that comparison brought the failure above back, in two seeds of about 500. Pauses of 300 ms now count twice on every node instead. Neither change has been timed on real nodes,
-  and one of the two seeds still named one node while all were late.
+  and one of the two seeds still named one node while all were late. On the code of the release, 420 seeds with late nodes did not repeat that. With nodes that became late one after another, the first was named only if it was 1.5 s ahead, and for a few seconds.
 - **Links that stalled one by one passed for a node's pauses.** On a simulated network where any frame may be 1.5 s late, a node with few links had two stalls on most of them by chance, and gave its leases away.
   A gap now counts against a node only if half of its other links had it at the same time. On the same network one link stalled for 3.2 s, and that cost one of its ends all leases.
   A link is dialled anew after 2 s, so one more delay was enough. It now counts as broken after 4 s, in place of 3.

@@ -97,6 +97,12 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [`status` did not say that a cluster which was still loading had no backups](no-word-of-missing-backups-during-an-online-load.md)
 - [A promotion after a committed switchover lost the last writes](promotion-after-a-switchover-loses-writes.md)
 - [A rejoin chose a time at which a restore had already closed its keys](rejoin-reads-inside-a-fence-that-the-ledger-lacks.md)
+- [A rejoin's file lacked deletes, and did not say so](dropped-file-hides-missing-deletes.md)
+- [A rejoin's file lacked the rows of a load that was running at the fork](dropped-file-lacks-a-load-that-ran-at-the-fork.md)
+- [A third standby brought back a key that its new source lacked](third-standby-brings-back-an-expired-key.md)
+- **Open:** [A third standby is left behind once its source's last backups are gone](third-standby-is-left-behind.md)
+- [`status` did not say that a cluster is a standby](status-hid-that-a-cluster-is-a-standby.md)
+- [A leader that was replaced refuses for a restore that has ended](replaced-leader-refuses-for-a-restore-that-has-ended.md)
 
 ## Schedules and continuous backup
 
@@ -146,6 +152,13 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A round that an incremental overtook lost its history](an-overtaken-round-loses-its-history.md)
 - [A late full passed for the backup of a switchover's last write](late-full-hides-the-last-round.md)
 - [The `free` scenario asked a schedule to be faster than `export.rate`](free-scenario-outruns-a-schedules-rate.md)
+- [A drill began anew for a worker, and a slow one lost its moment](a-slow-drill-loses-its-moment.md)
+- [Folded rounds waited for other work](folded-rounds-wait-for-other-work.md)
+- **Open:** [A new continuous schedule takes a needless full](new-continuous-schedule-takes-a-needless-full.md)
+- [`status` did not say why a late take-over borrowed no full](late-take-over-is-silent.md)
+- [A take-over reports the borrowed full of an earlier one](take-over-reports-an-earlier-loan.md)
+- [The way back deleted backups that the successor had spared](way-back-frees-the-backups-that-a-successor-spared.md)
+- [A full that began after a switchover's last write passed for its backup](full-after-a-switchover-passes-for-its-last-backup.md)
 
 ## Backups and collections
 
@@ -206,6 +219,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [One stray folder in an expired backup stopped all pruning](stray-folder-stops-pruning.md)
 - [A whole backup was deleted as data without a manifest](whole-backup-is-deleted-as-data-without-a-manifest.md)
 - [A take-over overlooked an owner that was exporting slowly](take-over-overlooks-a-slow-export.md)
+- [`history --from` left out what the other cluster had written](history-from-backups-skips-the-other-cluster.md)
+- [`backup verify` without the key listed every round as a problem](verify-without-the-key-lists-every-round.md)
 
 ## Certificates and permissions
 
@@ -336,6 +351,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A returning zone was shut out while another was down](returning-zone-is-shut-out-while-another-is-down.md)
 - [Set-aside data blocked the rebuild on a disk that was over half full](set-aside-data-blocks-the-rebuild.md)
 - [`status` advised `node lost` for the peer that had exposed an old disk](status-offered-to-give-up-an-accuser.md)
+- [A restart puts a rebooted node's settled replicas in doubt again](restart-puts-settled-replicas-in-doubt-again.md)
 
 ## Identity, names and joining
 
@@ -427,6 +443,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A lease could not be moved to a far node](lease-cannot-move-to-a-far-node.md)
 - [A removed replica stayed if it was still applying when it was told](removed-replica-misses-its-notice.md)
 - [The audit could rebuild the one replica that had an online restore's rows](audit-outvotes-the-replica-with-online-rows.md)
+- [A drain reported no replicas while some were on their way](drain-misses-replicas-on-their-way.md)
+- [The fault test expected a warning that no client was left to raise](unreachable-node-outlived-its-only-witness.md)
 
 ## Memory, connections and overload
 
@@ -500,6 +518,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [`status` offered a repair that can lose writes, where `node lost` was enough](status-offers-a-repair-before-node-lost.md)
 - [During an online restore, a repair's plan promised writes that the repair then dropped](repair-plan-trusts-an-unfilled-survivor.md)
 - [The checker expected history that a repair had given up](checker-expects-history-that-a-repair-gave-up.md)
+- [A repair opened ranges of a closed cluster](repair-opens-a-closed-cluster.md)
+- [After a repair, a source that had come back was taken for erased](repair-takes-a-returned-source-for-erased.md)
+- [After a repair, an erased source could be reopened](repair-forgets-that-a-standby-was-erased.md)
 
 ## Change feeds and breaks in history
 
@@ -674,3 +695,4 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A part of two ranges overflowed a range loop's stack](a-part-of-two-ranges-overflows-the-stack.md)
 - [A deposed leader refused a load, or called it done](deposed-leader-answers-loads.md)
 - [Two tests rested on when a load ended](two-tests-rested-on-when-a-load-ended.md)
+- [Four of the simulator's checks were wrong](four-checks-wrong-in-free-seeds.md)

@@ -19,7 +19,9 @@ An older version is a fault too, and so is an answer to a scan from before that 
 
 **Test.** `LedgerTest`, and the seed, which takes 40 CPU-seconds and so is not in the suite.
 
-**What the product could do better.** Neither is built.
+**The plan was wrong too.** It did not look for a gap, so it announced `both` and a `history_from` of 0. It now asks the collection as `Builder` does, and also foresees that a survivor in the middle of
+a restore which was undone is given up. `RepairPlanTest` compares the plan with the report. Damage that only reading shows can still turn `both` into `backup`.
 
-- The plan does not look for a gap, so it announced `both` and a `history_from` of 0. Only the final report was right.
+**Not built.**
+
 - The survivor and the incremental reached to 4 ms before the full. Comparing their state with the full would have kept the older history, but for those 4 ms.

@@ -11,5 +11,5 @@ every 5 s, each pass left more for the next. With hourly incrementals it needs a
 
 **Fix.** Workers get up to 16 backups at once. Nodes answer at once and have little memory for this, so they still get one.
 
-**Test.** `FoldingWithWorkerTest`. Without the fix it had 19 rounds after 140 s, and with it at most 7 were counted in 300 s. A first version passed without
+**Test.** `FoldingTest`. Without the fix it had 19 rounds after 140 s, and with it at most 7 were counted in 300 s. A first version passed without
 the fix, because its worker never paused.

@@ -14,10 +14,10 @@ The five nodes' shares were uneven, from 0.2 to 0.8 MB, and the job showed 99% f
 these bytes are thousands of versions of a few keys, and an extent is halved only between keys. That was not looked into.
 
 **Fix.** `ExportWait`. After the usual 120 s the wait goes on only while the schedule's jobs scan at least half of one node's
-rate in each 30 s, and at most for the time that one node needs for the unsaved bytes. At an unlimited rate nothing changes.
+rate in each 30 s, counted from the last 30 of those, and at most for the time that one node needs for the unsaved bytes. At an unlimited rate nothing changes.
 Simply adding that time, as for rounds, would have let this seed stand still for 12 minutes.
 
 **Tests.** `ExportWaitTest`, and the seed, which takes 75 CPU-seconds and so is not in the suite. With its job paused, the seed
 still fails.
 
-**Cost.** None to the product. A seed that ends within 120 s makes no further call, so it keeps its trace.
+**Cost.** None to the product. A seed that ends within 90 s makes no further call, so it keeps its trace.

@@ -7,13 +7,23 @@ that survivor up for the cluster's backups, and lost every write since the last 
 
 **Cause.** Only the builder asked whether a survivor lacks rows. The planner took every sound replica for usable.
 
-**Fix.** Nodes report it, and the planner counts such a span as having no survivor. So the plan shows the true window, and the refusal comes before the ban.
-It is a field of its own: an unsound replica can make its range count as dead, which this one must not.
+**First fix.** The planner counted such a span as having no survivor. The plan was then true, but the writes were still lost.
 
-**Not done.** Keeping the survivor's writes. Its unloaded spans would have to be filled from the whole chain and the rest from later backups, around a log tail that may itself load rows.
+**Fix.** A partly filled survivor stays a partly filled range: the new ranges inherit its unloaded spans. The job then forgets its checkpoints there, since they may count on the lost nodes.
+A job that has ended goes back to work, and reads all its backups again. Rows that are only in the survivor's log carry the birth, so they are not compared with the backups.
 
-**A mixed cluster.** An online restore needs a finalized one. Earlier releases ignore the field.
+A survivor that is behind the cluster's own backups is still given up for those. It has applied nothing that they lack, so that costs at most the tail of its log.
 
-**Test.** `OnlineRestoreTest.soItsDryRunDoesNotPromiseTheSurvivorsLastWrites`.
+| Option | Why it lost |
+|---|---|
+| Add the incrementals to such a survivor too | They can have a write of a key that it has not loaded. The restored row would then come beneath that write, or back after a delete |
+| Fill its unloaded spans from the chain, during the repair | It needs backups of the cluster's own, and keeps the loaded keys closed meanwhile |
+
+**Found on the way.** A survivor that had missed the opening still had the gate, and no unloaded span. The repair lifted the gate, so all its keys read as absent, and the job completed without loading them.
+Such a gate now becomes an unloaded span.
+
+**A mixed cluster.** An online restore needs a finalized one. Earlier releases ignore the new fields.
+
+**Test.** `OnlineRestoreInRepairTest`.
 
 **Cost.** None.

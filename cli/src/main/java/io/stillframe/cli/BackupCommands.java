@@ -174,6 +174,9 @@ final class BackupCommands extends Helpful {
             Verification result = archive.verify(id, ReadThreads.POOL);
             if (result.problems().isEmpty()) {
                 warnOfBackupsBeyondTheLog(archive);
+            } else if (result.files() == 0 && archive.ownership().keyId() != null) {
+                // Without the key, every backup and round would be listed as a problem.
+                archive.ownership().requirePresentKey();
             }
             answer(
                     result,

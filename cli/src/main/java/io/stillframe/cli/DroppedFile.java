@@ -40,6 +40,14 @@ final class DroppedFile implements AutoCloseable {
         out = Json.MAPPER.createGenerator(Channels.newOutputStream(channel)).setRootValueSeparator(null);
     }
 
+    /** Like the {@code resolved} lines of a feed, it has no key. */
+    synchronized void warn(String warning) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("warning", warning);
+        out.writeEndObject();
+        out.writeRaw('\n');
+    }
+
     synchronized void add(List<Version> page) throws IOException {
         for (Version version : page) {
             VersionJson.write(out, version);

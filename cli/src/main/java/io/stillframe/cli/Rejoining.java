@@ -45,16 +45,22 @@ record Rejoining(ClusterAction command, Path path) {
             long job,
             long droppedVersions,
             String successor,
-            @Timestamp long forkedAt) {}
+            @Timestamp long forkedAt,
+            boolean mayLackDeletes) {}
 
     void run(RejoinCalls.StartRejoin start, boolean detach) throws IOException, InterruptedException {
         Remote cluster = command.cluster();
         JobInfo job;
         Receipt receipt;
+        String caveat;
         try (DroppedFile file = new DroppedFile(path)) {
             job = cluster.call(start);
             Dropped dropped = awaitClosed(job.job());
+            caveat = caveatOf(dropped);
             try {
+                if (dropped.mayLackDeletes()) {
+                    file.warn(caveat);
+                }
                 save(dropped, file);
                 file.publish();
             } catch (IOException | StillframeException e) {
@@ -62,14 +68,16 @@ record Rejoining(ClusterAction command, Path path) {
                         "the writes could not be saved: %s\nNothing has been dropped, and the cluster is closed. Repeat the command. To start afresh, first run `stillframe job cancel %d`. After that, `stillframe reopen` would serve the keys again."
                                 .formatted(e.getMessage(), job.job()));
             }
-            receipt = new Receipt(job.job(), file.versions(), dropped.successor(), dropped.forkedAt());
+            receipt = new Receipt(
+                    job.job(), file.versions(), dropped.successor(), dropped.forkedAt(), dropped.mayLackDeletes());
         }
         String saved = "Saved %s versions to %s: the writes after %s, which cluster %s lacks."
-                .formatted(
-                        Text.count(receipt.droppedVersions()),
-                        path,
-                        Timestamps.format(receipt.forkedAt()),
-                        receipt.successor());
+                        .formatted(
+                                Text.count(receipt.droppedVersions()),
+                                path,
+                                Timestamps.format(receipt.forkedAt()),
+                                receipt.successor())
+                + (caveat.isEmpty() ? "" : "\n" + caveat);
         try {
             job = cluster.call(new RejoinCalls.ConfirmSaved(job.job()));
         } catch (StillframeException e) {
@@ -87,6 +95,18 @@ record Rejoining(ClusterAction command, Path path) {
                                 + "\nJob %d drops them, and follows that cluster. See: stillframe job show %d"
                                         .formatted(receipt.job(), receipt.job())
                         : "Job " + receipt.job() + " has been promoted.");
+    }
+
+    /** What the file cannot show, or nothing if it has every write. */
+    private static String caveatOf(Dropped dropped) {
+        String from = Timestamps.format(dropped.from());
+        if (dropped.mayLackDeletes()) {
+            return "Deletes may be missing: neither the history nor the backups have the state at the fork. If a key was deleted here up to %s, and the successor has written or deleted it too or never had it, that delete is not listed. Of other keys, only the net change up to then is listed."
+                    .formatted(from);
+        }
+        return dropped.older() == null
+                ? ""
+                : "Up to %s, only each key's net change is listed, since the history is gone.".formatted(from);
     }
 
     private Dropped awaitClosed(long job) throws InterruptedException {

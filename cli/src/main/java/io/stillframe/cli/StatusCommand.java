@@ -1,11 +1,13 @@
 package io.stillframe.cli;
 
+import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.DiskUse;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Protection;
 import io.stillframe.protocol.StillframeException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
@@ -15,27 +17,37 @@ final class StatusCommand extends ClusterAction {
     @Override
     void run() {
         Admin.Status status = cluster().callBriefly(new Admin.GetStatus());
-        answer(
-                status,
-                () -> text(
-                        status,
-                        status.backupLagSeconds() == null
-                                        && status.protections().isEmpty()
-                                ? List.of()
-                                : borrowedFulls()));
+        answer(status, () -> text(status, notes(status)));
     }
 
-    /** The rest of the status does without them, as for one who may not list schedules. */
-    private List<String> borrowedFulls() {
+    /** The rest of the status does without them, as for one who may not list jobs and schedules. */
+    private List<String> notes(Admin.Status status) {
+        List<String> notes = new ArrayList<>();
         try {
-            return cluster().callBriefly(new ScheduleCalls.ListSchedules()).schedules().stream()
-                    .filter(schedule -> schedule.borrowed() != null)
-                    .map(schedule -> "Schedule " + schedule.schedule() + " borrows the backups of "
-                            + ScheduleText.borrowed(schedule) + ".")
-                    .toList();
+            notes.addAll(standbys());
+            if (status.backupLagSeconds() != null || !status.protections().isEmpty()) {
+                notes.addAll(borrowedFulls());
+            }
+            return notes;
         } catch (StillframeException unanswered) {
-            return List.of();
+            return notes;
         }
+    }
+
+    private List<String> standbys() {
+        return cluster().callBriefly(new JobCalls.ListJobs()).jobs().stream()
+                .filter(job -> job.lagSeconds() != null && !job.state().isFinal())
+                .map(job -> "Job %d is a standby of %s. Its keys are closed until `job promote %d`."
+                        .formatted(job.job(), job.uri(), job.job()))
+                .toList();
+    }
+
+    private List<String> borrowedFulls() {
+        return cluster().callBriefly(new ScheduleCalls.ListSchedules()).schedules().stream()
+                .filter(schedule -> schedule.borrowed() != null)
+                .map(schedule -> "Schedule " + schedule.schedule() + " borrows the backups of "
+                        + ScheduleText.borrowed(schedule) + ".")
+                .toList();
     }
 
     private static String text(Admin.Status status, List<String> notes) {

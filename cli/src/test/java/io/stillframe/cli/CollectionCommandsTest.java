@@ -76,6 +76,25 @@ class CollectionCommandsTest {
     }
 
     @Test
+    void statusNamesTheJobThatKeepsAStandbysKeysClosed() throws InterruptedException {
+        cli.json("put", "followed/a", "one");
+        backUp("followed");
+        cli.json("del", "followed/a");
+
+        long job = cli.json("restore", "followed", "--prefix", "followed/", "--follow", "--detach")
+                .get("job")
+                .asLong();
+
+        try {
+            Launcher.eventually("it follows", () -> cli.json("job", "show", job).hasNonNull("lag_seconds"));
+            assertThat(cli.run("status").out()).contains("standby", "closed until `job promote " + job + "`");
+        } finally {
+            cli.json("job", "promote", job);
+        }
+        assertThat(cli.run("status").out()).doesNotContain("standby");
+    }
+
+    @Test
     void aCopyHasWhatItsSourceHasDeleted() {
         String first = backUp("near");
         assertThat(cli.json("backup", "copy", "near", "far").get("backups").asInt())
@@ -233,6 +252,20 @@ class CollectionCommandsTest {
         JsonNode saved = cli.json("fingerprint", "rekeyed", "--key-file", "new.key");
         assertThat(saved)
                 .isEqualTo(cli.json("fingerprint", "--as-of", saved.get("as_of").textValue()));
+    }
+
+    @Test
+    void verifyWithoutTheKeyAsksForItOnceAndCallsNoBackupAProblem() {
+        cli.json("backup", "new-key", "forgotten.key");
+        cli.json("backup", "new-key", "wrong.key");
+        backUp("locked", "--key-file", "forgotten.key");
+        backUp("locked", "--key-file", "forgotten.key", "--incremental");
+
+        for (String command : List.of("backup verify locked", "backup verify locked --key-file wrong.key")) {
+            Outcome outcome = cli.run(words(command));
+            assertRefused(outcome, "the collection is encrypted with key");
+            assertThat(outcome.out()).isEmpty();
+        }
     }
 
     @Test

@@ -388,7 +388,7 @@ public final class Archive implements AutoCloseable {
     }
 
     /**
-     * Gives the key's versions up to the chain's time, from all backups of its cluster, in no order and some of them more
+     * Gives the key's versions up to the chain's time, from all backups that led there, in no order and some of them more
      * than once. Of those that a restore wrote it gives only the last, once that restore has ended.
      */
     public void forEachVersion(Chain chain, Key key, Consumer<Version> action) {

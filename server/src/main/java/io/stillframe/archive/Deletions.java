@@ -17,6 +17,7 @@ import io.stillframe.archive.inventory.CollectionState;
 import io.stillframe.archive.inventory.Descent;
 import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.Tenure;
 import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.prune.Eraser;
 import io.stillframe.archive.prune.Evidence;
@@ -29,7 +30,6 @@ import io.stillframe.archive.prune.Surplus;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -83,24 +83,36 @@ public final class Deletions {
     }
 
     /**
-     * The former owners whose backups hold nothing but this cluster's past.
+     * The former owners with a tenure whose backups hold nothing but this cluster's past.
      *
      * @param agrees whether one that last saved this configuration would let its backups go too
      */
     public Set<String> predecessorsOf(String clusterId, Predicate<Configuration> agrees) {
         View view = inventory.view(Scope.ALL);
-        Map<String, Long> forks = new Descent(view, clusterId).forks();
-        forks.keySet()
-                .removeIf(former -> !agrees.test(
-                        Objects.requireNonNullElse(view.newestConfigurationOf(former), Configuration.NONE)));
-        return withoutDroppedWrites(forks, view).keySet();
+        return new Descent(view, clusterId)
+                .endedTenures()
+                .filter(tenure -> !tenure.clusterId().equals(clusterId) && mayAge(tenure, view, agrees))
+                .map(Tenure::clusterId)
+                .collect(Collectors.toSet());
     }
 
-    /** Those of the {@linkplain Descent#forks forks} after which this collection has no write. */
-    public Map<String, Long> withoutDroppedWrites(Map<String, Long> forks, View all) {
-        return forks.entrySet().stream()
-                .filter(fork -> !droppedWrites.areIn(all, fork.getKey(), fork.getValue()))
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    /** The tenures that fail that test, also this cluster's own. */
+    public List<Tenure> sparedTenuresOf(String clusterId, Predicate<Configuration> agrees) {
+        View view = inventory.view(Scope.ALL);
+        return new Descent(view, clusterId)
+                .endedTenures()
+                .filter(tenure -> !mayAge(tenure, view, agrees))
+                .toList();
+    }
+
+    private boolean mayAge(Tenure tenure, View all, Predicate<Configuration> agrees) {
+        return agrees.test(Objects.requireNonNullElse(all.newestConfigurationAmong(tenure::made), Configuration.NONE))
+                && !hasDroppedWrites(tenure, all);
+    }
+
+    /** Whether this collection has a write of that tenure which its successor lacks. */
+    public boolean hasDroppedWrites(Tenure ended, View all) {
+        return droppedWrites.areIn(all, ended);
     }
 
     public Pins pins() {

@@ -12,8 +12,10 @@ import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.ReadAhead;
 import io.stillframe.archive.format.RestoreNote;
+import io.stillframe.archive.inventory.Descent;
 import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.Tenure;
 import io.stillframe.archive.inventory.View;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
@@ -31,7 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
-/** Finds one key's versions in all of a cluster's backups, also in those of earlier chains. */
+/** Finds one key's versions in all backups of a history, also in those of earlier chains and owners. */
 record KeyHistory(Archive archive, Inventory inventory, Manifests manifests, Keyring keys, DataFiles files) {
     private static final ReadAhead READ_AHEAD = new ReadAhead(256 << 10, false);
     private static final BinaryOperator<Version> NEWER =
@@ -39,13 +41,35 @@ record KeyHistory(Archive archive, Inventory inventory, Manifests manifests, Key
 
     /** See {@link Archive#forEachVersion}. */
     void forEachVersion(Chain chain, Key key, Consumer<Version> action) {
-        List<BackupSummary> backups = backupsUpTo(chain);
-        while (true) {
+        String clusterId = chain.backups().getFirst().clusterId();
+        List<Tenure> tenures = new Descent(inventory.view(Scope.ALL), clusterId)
+                .tenures().stream()
+                        .dropWhile(tenure -> !tenure.clusterId().equals(clusterId) || tenure.from() > chain.asOf())
+                        .toList();
+        if (tenures.isEmpty()) {
+            // The ledger has forgotten that time.
+            tenures = List.of(new Tenure(clusterId, 0, Tenure.NEVER, Tenure.NEVER));
+        }
+        long asOf = chain.asOf();
+        for (int index = 0; index < tenures.size(); index++) {
+            if (index > 0) {
+                // The timestamps of a clock that was ahead would pass for later ones than the successor's.
+                asOf = Math.min(
+                        Math.min(asOf, tenures.get(index - 1).from()),
+                        tenures.get(index).leftAt());
+            }
+            readTenure(tenures.get(index), asOf, key, action);
+        }
+    }
+
+    private void readTenure(Tenure tenure, long asOf, Key key, Consumer<Version> action) {
+        List<BackupSummary> backups = backupsUpTo(tenure, asOf);
+        while (!backups.isEmpty()) {
             try {
-                read(manifests.open(new ChainOutline(backups, chain.asOf())), key, action);
+                read(manifests.open(new ChainOutline(backups, asOf)), key, action);
                 return;
             } catch (ArchiveException failure) {
-                List<BackupSummary> present = backupsUpTo(chain);
+                List<BackupSummary> present = backupsUpTo(tenure, asOf);
                 // Unless some were folded or pruned meanwhile, another reading would fail too.
                 if (Set.copyOf(present).containsAll(backups)) {
                     throw failure;
@@ -55,10 +79,12 @@ record KeyHistory(Archive archive, Inventory inventory, Manifests manifests, Key
         }
     }
 
-    private List<BackupSummary> backupsUpTo(Chain chain) {
-        String clusterId = chain.backups().getFirst().clusterId();
-        Predicate<BackupSummary> wanted = backup ->
-                backup.clusterId().equals(clusterId) && backup.firstRestorable() <= chain.asOf() && keys.opens(backup);
+    private List<BackupSummary> backupsUpTo(Tenure tenure, long asOf) {
+        // An incremental by hand may lead from one tenure into the next.
+        Predicate<BackupSummary> wanted = backup -> backup.clusterId().equals(tenure.clusterId())
+                && backup.asOf() >= tenure.from()
+                && backup.firstRestorable() <= asOf
+                && keys.opens(backup);
         View view = inventory.view(Scope.ALL);
         view.contents().damaged().forEach((id, damage) -> {
             BackupSummary listed = view.hidden().get(id);

@@ -128,7 +128,12 @@ public final class BackupService implements AutoCloseable {
                 destinations,
                 keys));
         loader.acceptParcels(diskIsFull);
-        OlderWrites.serve(cluster, transfers, sender, environment.memory().budget(Share.RESTORES));
+        OlderWrites.serve(
+                cluster,
+                ranges.sealedData(),
+                transfers,
+                sender,
+                environment.memory().budget(Share.RESTORES));
         Batches.serve(
                 cluster,
                 loader,

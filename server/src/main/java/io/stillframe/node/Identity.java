@@ -33,6 +33,9 @@ record Identity(
     /** The same, once the upgrade to 0.8.0 is being finalized. Release 0.7.1 refuses it. */
     static final int FORMAT_FENCED = 6;
 
+    /** In place of {@link #FORMAT_WITH_LOG_NOTES} while an outage is on probation, since 0.7.1 would serve by the lagging time. */
+    static final int FORMAT_ON_PROBATION = 7;
+
     static final int FORMAT_OF_V07 = 3;
 
     static Identity blank(RandomGenerator random, String address) {

@@ -36,12 +36,14 @@ final class NodeFiles {
     private Loop.@Nullable Timer viewRetry;
     private volatile @Nullable ClusterView viewOnDisk;
     private volatile boolean holdsUpgrade;
+    private volatile boolean onProbation;
     private volatile SavedTimelines timelinesAtStart =
             new SavedTimelines(Identity.FORMAT, List.of(), 0, null, null, null);
 
     // These belong to the worker.
     private @Nullable Identity identityOnDisk;
     private int format = Identity.FORMAT;
+    private boolean probationIsUnsure;
 
     /** The identity file is not what was written. */
     static final class DamagedIdentityException extends IOException {
@@ -106,6 +108,10 @@ final class NodeFiles {
         return run(() -> {
             byte[] content = disk.read(NodeDisk.Item.IDENTITY);
             Identity identity = content == null ? null : parseIdentity(content);
+            if (identity != null && identity.format() == Identity.FORMAT_ON_PROBATION) {
+                onProbation = true;
+                identity = identity.inFormat(Identity.FORMAT_WITH_LOG_NOTES);
+            }
             identityOnDisk = identity;
             format = identity == null ? format : identity.format();
             SavedView peers = readIfSound(NodeDisk.Item.PEERS, SavedView.class, "peers");
@@ -142,8 +148,34 @@ final class NodeFiles {
 
     /** Blocks. */
     void write(Identity identity) throws IOException {
-        disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(format)));
+        write(identity, format, onProbation);
+    }
+
+    private void write(Identity identity, int newFormat, boolean probation) throws IOException {
+        int shown = probation && newFormat == Identity.FORMAT_WITH_LOG_NOTES ? Identity.FORMAT_ON_PROBATION : newFormat;
+        disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(shown)));
         identityOnDisk = identity;
+        format = newFormat;
+        onProbation = probation;
+    }
+
+    boolean isOnProbation() {
+        return onProbation;
+    }
+
+    /** Only once the log has been opened. */
+    CompletableFuture<Void> setOnProbation(boolean probation) {
+        return run(() -> {
+                    // A write that fails may have taken effect, so the next one must not be skipped.
+                    if (probation != onProbation || probationIsUnsure) {
+                        probationIsUnsure = true;
+                        onProbation = true;
+                        write(Objects.requireNonNull(identityOnDisk), format, probation);
+                        probationIsUnsure = false;
+                    }
+                    return probation;
+                })
+                .thenAccept(_ -> {});
     }
 
     /** Saves the view soon, and tries until it has. If several come during one write, only the last is saved. */
@@ -275,9 +307,7 @@ final class NodeFiles {
 
     private void raiseFormat(int least) throws IOException {
         if (format < least) {
-            Identity identity = Objects.requireNonNull(identityOnDisk);
-            disk.write(NodeDisk.Item.IDENTITY, CheckedFile.encode(identity.inFormat(least)));
-            format = least;
+            write(Objects.requireNonNull(identityOnDisk), least, onProbation);
         }
     }
 
@@ -324,11 +354,11 @@ final class NodeFiles {
         } catch (IOException malformed) {
             throw new DamagedIdentityException(malformed);
         }
-        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_FENCED) {
+        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_ON_PROBATION) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "the data directory has format %d, and this Stillframe reads up to %d; run the version that wrote it"
-                            .formatted(identity.format(), Identity.FORMAT_FENCED));
+                            .formatted(identity.format(), Identity.FORMAT_ON_PROBATION));
         }
         return identity;
     }

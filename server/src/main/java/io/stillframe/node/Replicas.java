@@ -93,7 +93,7 @@ record Replicas(
         if (diskAge == DiskAge.OLD) {
             throw new DamagedLogException("it has lost its end, or gone back in time, since the node last ran");
         }
-        boolean resumesDoubt = diskAge == DiskAge.CURRENT && Doubts.outlastedClaim(log);
+        DiskAge assumedAge = Doubts.assumedAge(log, diskAge);
         DiskUse disk = config.disk().use(store.headroomBytes());
         store.setDiskSpace(disk.spareBytes(), disk.nearlyFull());
         // On a range thread, so that nothing the control loop does can delay a heartbeat or an entry.
@@ -113,13 +113,11 @@ record Replicas(
                 store,
                 peers,
                 courier,
-                diskAge != DiskAge.CURRENT,
+                diskAge,
                 disk.spareBytes(),
                 roster::has,
                 listener));
         links.watchPorts(ranges::onPortClosed);
-        // A doubt that has outlasted a restart may have been that of a copy.
-        DiskAge assumedAge = resumesDoubt ? DiskAge.COPIED : diskAge;
         return new Replicas(
                 identity, roster, assumedAge, store, threads, copyLoop, log, links, copyLinks, courier, ranges);
     }

@@ -260,6 +260,16 @@ final class Services implements AgentConfig.Host {
     }
 
     @Override
+    public boolean isOnProbation() {
+        return files.isOnProbation();
+    }
+
+    @Override
+    public CompletableFuture<Void> setOnProbation(boolean probation) {
+        return files.setOnProbation(probation);
+    }
+
+    @Override
     public CompletableFuture<Void> saveView(ClusterView view) {
         return files.saveViewNow(view);
     }

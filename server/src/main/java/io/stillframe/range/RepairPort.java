@@ -26,7 +26,7 @@ public interface RepairPort {
      * @param busy whether it leads, or has yet to apply committed entries
      * @param admitted whether it takes part. After a restart, that needs the word of a majority
      * @param sealedAt it has every version up to this timestamp
-     * @param lacksRows whether an online restore had yet to load some of its keys, so that nothing can be built on it
+     * @param lacksRows whether an online restore may have had yet to load some of its keys, so that no backup can be added to it
      */
     record ReplicaSeen(
             int node,
@@ -121,10 +121,18 @@ public interface RepairPort {
      * @param losses the periods of which earlier repairs may have lost versions
      * @param forgottenUntil repairs before this time may be missing from those
      * @param gated whether the cluster has yet to be restored, so that its gate must stay shut
+     * @param birth the time of an online restore's rows, or 0 without one
+     * @param clusterFence the token of the whole cluster's fence if that stands, or 0
      */
-    record Past(List<Restore> restores, List<Closed> losses, long forgottenUntil, boolean gated) {
+    record Past(
+            List<Restore> restores,
+            List<Closed> losses,
+            long forgottenUntil,
+            boolean gated,
+            long birth,
+            long clusterFence) {
 
-        public static final Past NONE = new Past(List.of(), List.of(), 0, false);
+        public static final Past NONE = new Past(List.of(), List.of(), 0, false, 0, 0);
     }
 
     /**
@@ -144,6 +152,7 @@ public interface RepairPort {
      * @param exactThrough no write up to this timestamp is missing
      * @param openedAt every later write is stamped above this
      * @param unsettled the restores of unknown fate that the survivor was in the middle of, and whose rows were kept
+     * @param lacksRows whether an online restore has yet to load some of their keys
      */
     record Founded(
             long historyFrom,
@@ -152,7 +161,8 @@ public interface RepairPort {
             boolean fromSurvivor,
             boolean fromBackup,
             List<Trace> traces,
-            List<Restore> unsettled) {
+            List<Restore> unsettled,
+            boolean lacksRows) {
 
         /** The periods of which a range over the span may lack versions. */
         public List<Closed> lossesIn(Span span) {
@@ -181,7 +191,7 @@ public interface RepairPort {
 
         /**
          * False if the survivor has rows of a restore that may have been undone since, and cannot be made to agree
-         * with backups up to the time.
+         * with backups up to the time. Also if it lacks rows, and is behind those backups.
          */
         boolean mayBeUsed(List<Restore> restores, long through);
 

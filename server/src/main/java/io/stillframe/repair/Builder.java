@@ -73,9 +73,9 @@ final class Builder {
         return refusal("no sound replica and no backup is left of the keys " + named(spans));
     }
 
-    static StillframeException spentSurvivor(List<Span> spans) {
+    private static StillframeException spentSurvivor(List<Span> spans) {
         return refusal("the surviving replica of the keys " + named(spans)
-                + " cannot be used without a backup. It is damaged, lacks keys of an online restore, or has rows of an interrupted repair or a cancelled restore"
+                + " cannot be used without a backup. It is damaged, or has rows of an interrupted repair or a cancelled restore"
                 + " over values that are no longer retained");
     }
 
@@ -119,7 +119,8 @@ final class Builder {
                 one.fromBackup() || other.fromBackup(),
                 Stream.concat(one.traces().stream(), other.traces().stream()).toList(),
                 Stream.concat(one.unsettled().stream(), other.unsettled().stream())
-                        .toList());
+                        .toList(),
+                one.lacksRows() || other.lacksRows());
     }
 
     private <T extends @Nullable Object> CompletableFuture<T> here(CompletableFuture<T> future) {

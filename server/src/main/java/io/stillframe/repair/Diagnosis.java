@@ -12,6 +12,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
 import io.stillframe.range.RepairPort.ReplicaSeen;
+import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -153,6 +154,17 @@ final class Diagnosis {
                 .flatMap(node -> node.fences().stream())
                 .distinct()
                 .toList();
+    }
+
+    /** The restores and imports that the replica is in the middle of. */
+    Stream<Long> loadsIn(ReplicaSeen replica) {
+        return findings.stream()
+                .filter(node -> node.node() == replica.node())
+                .flatMap(node -> node.fences().stream())
+                .filter(fence -> fence.stands()
+                        && fence.token() != FenceToken.GATE
+                        && fence.span().overlaps(replica.range().span()))
+                .map(fence -> FenceToken.jobOf(fence.token()));
     }
 
     boolean hasMetadataLeader() {

@@ -108,6 +108,10 @@ final class Rebuilds {
                             backupsAreForgotten,
                             changes.put(table, row.key(), row.namingRestores(schedules.jobs())));
             schedules.jobs().ledger().noteRestores(row.supply().restores());
+            if (row.isFinished() && row.outcome().lacksRows()) {
+                // It is committed first, so that no failure leaves the keys without a job.
+                schedules.jobs().loadAgain(row.spans());
+            }
             setbacks.remove(row.key());
         }
         schedules.unchainBefore(
@@ -130,7 +134,8 @@ final class Rebuilds {
                                 planned.fromSurvivor(),
                                 planned.fromBackup(),
                                 List.of(),
-                                List.of()),
+                                List.of(),
+                                planned.lacksRows()),
                         false)));
             }
         }
@@ -175,7 +180,9 @@ final class Rebuilds {
                 schedules.jobs().fatesIn(spans),
                 losses,
                 refoundedAt,
-                schedules.jobs().isGated());
+                schedules.jobs().isGated(),
+                schedules.jobs().birth(),
+                schedules.jobs().ledger().clusterFence().tokenForNewRanges());
     }
 
     private void onFounded(String key, Founded founded) {

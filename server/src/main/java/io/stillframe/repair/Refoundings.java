@@ -21,8 +21,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,6 +32,9 @@ import java.util.stream.Stream;
 final class Refoundings {
 
     private static final String TABLE = "refoundings.1";
+    private static final String NO_KEYS =
+            "this cluster has no keys, and `range repair` may have lost the note that they were erased."
+                    + " Run `stillframe restore URI` first";
 
     /**
      * One refounding.
@@ -50,6 +55,28 @@ final class Refoundings {
         table = term.leader().table(TABLE, Row.class);
         rows().filter(Row::mustEndChains).toList().forEach(this::endChains);
         term.leader().addWarnings(this::unconfirmed);
+        schedules.jobs().ledger().clusterFence().onReopen(this::requireKeys);
+    }
+
+    /** The group may have forgotten that a cancel erased the keys, and the ranges' fences cannot tell. */
+    private CompletableFuture<?> requireKeys() {
+        if (latest() <= schedules.jobs().ledger().clusterFence().reopenedAt()) {
+            return CompletableFuture.allOf();
+        }
+        Fence reader = new Fence(term.sender(), FenceToken.GATE);
+        AtomicBoolean found = new AtomicBoolean();
+        return term.cluster()
+                .now()
+                .thenCompose(now -> SpanWalk.over(
+                        term.cluster().loop(),
+                        Span.ALL,
+                        term.leader().routes(Span.ALL),
+                        span -> reader.scan(span, now, 1).thenApply(page -> {
+                            found.compareAndSet(false, !page.versions().isEmpty());
+                            return found.get() ? Optional.empty() : Optional.ofNullable(page.resume());
+                        }),
+                        () -> false))
+                .thenCompose(_ -> found.get() ? CompletableFuture.allOf() : Futures.failed(ErrorCode.ERR, NO_KEYS));
     }
 
     /** What nobody can know after the loss of these nodes, if the group was refounded for it. */

@@ -244,10 +244,10 @@ public final class RepairDesk {
                     ErrorCode.ERR,
                     "no replica of the metadata group is left, so the schedules are unknown. Name the cluster's collection with --from, or repair --without-backup");
         }
-        return Supply.find(archives, cluster.clusterId(), dryRun, List.of(), 0, 0)
+        RepairPlanner planner = new RepairPlanner(diagnosis, List.of());
+        return Supply.find(archives, cluster.clusterId(), dryRun, List.of(), planner.seals(), 0, 0)
                 .thenApply(supply -> {
                     witnesses.requireAgreement(SurvivorClocks.BACKUP, supply.through());
-                    RepairPlanner planner = new RepairPlanner(diagnosis, List.of());
                     List<String> notes = new ArrayList<>(supply.notes());
                     if (diagnosis.hasLostMetadata()) {
                         notes.add(
@@ -260,13 +260,13 @@ public final class RepairDesk {
                     }
                     if (usesSchedules) {
                         notes.add(
-                                "The schedules' backups are found once the metadata group has a leader, and may bring back more than this plan shows.");
+                                "The schedules' backups are found once the metadata group has a leader, and may bring back more than this plan shows. They may also replace a survivor that is behind them, and its older history. Give --from to see that.");
                     } else {
                         planner.requireSources(supply);
                     }
                     return new RepairReport(
                             request.lost(),
-                            Rebuild.report(planner.preview(loss, supply)),
+                            Rebuild.report(planner.preview(loss, supply, List.of())),
                             List.of(),
                             List.of(),
                             notes,

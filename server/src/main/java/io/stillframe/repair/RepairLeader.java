@@ -170,13 +170,13 @@ final class RepairLeader {
 
     private CompletableFuture<RepairReport> preview(
             RepairRanges request, Loss loss, RepairPlanner planner, List<Span> dead) {
-        return supply(request).thenApply(supply -> {
+        return supply(request, planner.seals()).thenApply(supply -> {
             requireKnownGate(supply);
             if (!revivedBeside(supply).areAnyIn(dead)) {
                 schedules.jobs().requireNoRestoreOf(dead);
             }
             planner.requireSources(supply);
-            List<Rebuild> rows = planner.preview(loss, supply).stream()
+            List<Rebuild> rows = planner.preview(loss, supply, schedules.jobs().fatesIn(dead)).stream()
                     .map(row -> row.namingRestores(schedules.jobs()))
                     .toList();
             List<String> notes = new ArrayList<>(supply.notes());
@@ -200,7 +200,7 @@ final class RepairLeader {
     private CompletableFuture<RepairReport> begin(
             RepairRanges request, Loss loss, RepairPlanner planner, List<Span> dead) {
         schedules.setPlanning(true);
-        return Futures.attempt(() -> supply(request))
+        return Futures.attempt(() -> supply(request, planner.seals()))
                 .thenCompose(supply -> {
                     requireKnownGate(supply);
                     planner.requireSources(supply);
@@ -208,7 +208,8 @@ final class RepairLeader {
                     revivedBeside(supply).endIn(dead);
                     schedules.jobs().requireNoRestoreOf(dead);
                     return takeIds(planner.rangeCount())
-                            .thenApply(ids -> planner.plan(ids, loss, supply, request.lost()));
+                            .thenApply(ids -> planner.plan(
+                                    ids, loss, supply, schedules.jobs().fatesIn(dead), request.lost()));
                 })
                 .thenApply(rows -> {
                     schedules.jobs().restartUndoingIn(dead);
@@ -241,7 +242,7 @@ final class RepairLeader {
                     ? Futures.failed(ErrorCode.ERR, "the repair cannot go on: " + refusal.get())
                     : CompletableFuture.allOf();
         }
-        return supply(request).thenAccept(supply -> {
+        return supply(request, List.of()).thenAccept(supply -> {
             noteOwnBackups(supply);
             rebuilds.save(
                     rebuilds.unfinished().stream().map(row -> row.with(supply)).toList());
@@ -249,13 +250,14 @@ final class RepairLeader {
         });
     }
 
-    private CompletableFuture<Supply> supply(RepairRanges request) {
+    private CompletableFuture<Supply> supply(RepairRanges request, List<Long> seals) {
         String clusterId = term.cluster().clusterId();
         return Supply.find(
                         term.archives(),
                         clusterId,
                         request,
                         schedules.collections(),
+                        seals,
                         term.leader().gcThreshold(),
                         term.time())
                 .thenApply(supply -> {
@@ -275,7 +277,7 @@ final class RepairLeader {
         return LoneDamage.find(term.cluster(), loss.survivors())
                 .thenCompose(spans -> spans.isEmpty()
                         ? conclude(request, diagnosis)
-                        : supply(request).thenCompose(supply -> giveUp(request, loss, spans, supply)));
+                        : supply(request, List.of()).thenCompose(supply -> giveUp(request, loss, spans, supply)));
     }
 
     private CompletableFuture<RepairReport> giveUp(RepairRanges request, Loss loss, List<Span> spans, Supply supply) {

@@ -6,8 +6,10 @@ import io.stillframe.meta.Member;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
+import io.stillframe.range.RepairPort.Fate;
 import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.ReplicaSeen;
+import io.stillframe.range.RepairPort.Restore;
 import io.stillframe.range.RepairPort.Trace;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,11 +34,7 @@ final class RepairPlanner {
     /** The spans that one node builds at once. */
     private record Lot(@Nullable ReplicaSeen survivor, List<Span> spans) {
         boolean isBare() {
-            return survivor == null || !survivor.sound() || survivor.lacksRows();
-        }
-
-        boolean hasSoundSurvivor() {
-            return survivor != null && survivor.sound();
+            return survivor == null || !survivor.sound();
         }
     }
 
@@ -73,6 +71,16 @@ final class RepairPlanner {
         return lots.stream().mapToInt(lot -> lot.spans().size()).sum();
     }
 
+    /** Of the survivors that it would build on, in rising order. */
+    List<Long> seals() {
+        return lots.stream()
+                .filter(lot -> !lot.isBare())
+                .flatMap(lot -> Stream.ofNullable(lot.survivor()))
+                .map(ReplicaSeen::sealedAt)
+                .sorted()
+                .toList();
+    }
+
     /**
      * The survivors in which damage would show too late. The first copy of a new range finds any, and the backups then take
      * over. But other survivors are gone by then, and a lone node makes no copy.
@@ -92,12 +100,12 @@ final class RepairPlanner {
     }
 
     /** The rows as they would be, but for their ids. */
-    List<Rebuild> preview(Loss loss, Supply supply) {
-        return plan(Collections.nCopies(rangeCount(), 0L), loss, supply, List.of());
+    List<Rebuild> preview(Loss loss, Supply supply, List<Restore> fates) {
+        return plan(Collections.nCopies(rangeCount(), 0L), loss, supply, fates, List.of());
     }
 
     /** The rows, for as many ids as there are ranges. */
-    List<Rebuild> plan(List<Long> ids, Loss loss, Supply supply, List<Integer> lost) {
+    List<Rebuild> plan(List<Long> ids, Loss loss, Supply supply, List<Restore> fates, List<Integer> lost) {
         List<Member> remaining = loss.view().members().stream()
                 .filter(member -> loss.survivors().contains(member.id()))
                 .toList();
@@ -123,15 +131,17 @@ final class RepairPlanner {
                 ranges.add(new RangeDescriptor(
                         nextId.next(), ++generation, span, votersWith(builder, nodes), List.of(), pinned));
             }
-            long sealedAt = survivor == null || lot.isBare() ? 0 : survivor.sealedAt();
+            ReplicaSeen base = survivor != null && isUsable(survivor, supply, fates) ? survivor : null;
+            long sealedAt = base == null ? 0 : base.sealedAt();
             Founded expected = new Founded(
-                    lot.isBare() ? supply.historyFrom() : 0,
+                    base == null ? supply.historyFrom() : 0,
                     Math.max(sealedAt, supply.through()),
                     0,
-                    !lot.isBare(),
+                    base != null,
                     supply.through() > sealedAt,
                     List.of(),
-                    List.of());
+                    List.of(),
+                    base != null && base.lacksRows());
             rows.add(new Rebuild(
                     lost,
                     builder,
@@ -147,15 +157,28 @@ final class RepairPlanner {
         return rows;
     }
 
+    /** Foretells the choice of {@link Builder}, but for damage that only reading shows. */
+    private boolean isUsable(ReplicaSeen survivor, Supply supply, List<Restore> fates) {
+        return survivor.sound()
+                && (survivor.sealedAt() >= supply.through()
+                        || (survivor.sealedAt() > supply.gapUntil()
+                                && !survivor.lacksRows()
+                                && diagnosis.loadsIn(survivor).allMatch(job -> keepsItsRows(job, fates))));
+    }
+
+    /** One that is still undoing its work takes them back itself. */
+    private static boolean keepsItsRows(long job, List<Restore> fates) {
+        return fates.stream()
+                .anyMatch(restore ->
+                        restore.job() == job && (restore.fate() == Fate.COMPLETED || restore.fate() == Fate.UNDOING));
+    }
+
     /** Refuses to make an empty range unless the operator has accepted that. */
     void requireSources(Supply supply) {
         List<Lot> bare = lots.stream().filter(Lot::isBare).toList();
         if (!bare.isEmpty() && supply.collection() == null && !supply.acceptsEmpty()) {
-            List<Span> spans =
-                    bare.stream().flatMap(lot -> lot.spans().stream()).toList();
-            throw bare.stream().allMatch(Lot::hasSoundSurvivor)
-                    ? Builder.spentSurvivor(spans)
-                    : Builder.noSource(spans);
+            throw Builder.noSource(
+                    bare.stream().flatMap(lot -> lot.spans().stream()).toList());
         }
     }
 

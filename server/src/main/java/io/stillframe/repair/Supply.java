@@ -1,6 +1,7 @@
 package io.stillframe.repair;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.Lineage;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.SetupException;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param collection the one with the cluster's newest backup, if any has one
  * @param through the time of that backup, or 0
  * @param historyFrom how far back a span that comes from it alone would reach
+ * @param gapUntil incrementals lead to that backup from no survivor that is sealed up to this time, and from every later one
  * @param chainsEndAt the time of the repair if a schedule's collection was not read, and so may hold lost writes; or 0
  * @param restores those that the backups note
  * @param read the URIs of all collections that were read; null from version 0.7.0
@@ -37,6 +39,7 @@ record Supply(
         @Nullable Location collection,
         long through,
         long historyFrom,
+        long gapUntil,
         long chainsEndAt,
         boolean acceptsEmpty,
         List<RunningRestore> restores,
@@ -45,6 +48,7 @@ record Supply(
     /**
      * Reads the collections that the request allows.
      *
+     * @param seals the times up to which the survivors have every version, in rising order
      * @param oldest the cluster's GC threshold
      */
     static CompletableFuture<Supply> find(
@@ -52,11 +56,13 @@ record Supply(
             String clusterId,
             RepairRanges request,
             List<Location> ofSchedules,
+            List<Long> seals,
             long oldest,
             long now) {
         List<Location> asked = asked(request, ofSchedules);
         Supply none = new Supply(
                 null,
+                0,
                 0,
                 0,
                 0,
@@ -69,7 +75,7 @@ record Supply(
                             if (!request.dryRun()) {
                                 barRounds(archive, clusterId);
                             }
-                            return none.from(archive, location, clusterId, oldest);
+                            return none.from(archive, location, clusterId, seals, oldest);
                         })
                         .exceptionallyCompose(failure -> Futures.failed(
                                 ErrorCode.ERR,
@@ -93,6 +99,7 @@ record Supply(
                     used,
                     newest.through,
                     newest.historyFrom,
+                    newest.gapUntil,
                     readAll ? 0 : now,
                     request.acceptEmpty(),
                     newest.restores,
@@ -106,7 +113,7 @@ record Supply(
                 : request.withoutBackup() ? List.of() : ofSchedules;
     }
 
-    private Supply from(Archive archive, Location location, String clusterId, long oldest) {
+    private Supply from(Archive archive, Location location, String clusterId, List<Long> seals, long oldest) {
         Chain chain = archive.lineage().reachingBackTo(clusterId, oldest);
         return chain == null
                 ? this
@@ -114,10 +121,26 @@ record Supply(
                         location,
                         chain.asOf(),
                         chain.backups().getFirst().firstRestorable(),
+                        gapUntil(archive.lineage(), clusterId, seals, chain.asOf()),
                         0,
                         acceptsEmpty,
                         archive.lineage().restoresIn(chain),
                         read);
+    }
+
+    /** By halving, since each try reads manifests, and there may be thousands of survivors. */
+    private static long gapUntil(Lineage lineage, String clusterId, List<Long> seals, long through) {
+        int beforeGap = 0;
+        for (int end = seals.size(); beforeGap < end; ) {
+            int middle = (beforeGap + end) >>> 1;
+            long seal = seals.get(middle);
+            if (seal >= through || lineage.between(clusterId, seal, through) != null) {
+                end = middle;
+            } else {
+                beforeGap = middle + 1;
+            }
+        }
+        return beforeGap == 0 ? 0 : seals.get(beforeGap - 1);
     }
 
     /** An attempt with the earlier supply may yet succeed, so chains that it has ended stay ended. */
@@ -126,6 +149,7 @@ record Supply(
                 collection,
                 through,
                 historyFrom,
+                gapUntil,
                 Math.max(chainsEndAt, earlier.chainsEndAt),
                 acceptsEmpty,
                 restores,

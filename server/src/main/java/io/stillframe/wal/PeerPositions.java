@@ -1,14 +1,14 @@
 package io.stillframe.wal;
 
-import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** The highest durable position seen from each peer. */
 final class PeerPositions {
-    private final Map<Integer, Long> positions = new TreeMap<>();
-    private final Set<Integer> unwritten = new TreeSet<>();
+    private final NavigableMap<Integer, Long> positions = new TreeMap<>();
+    private final NavigableSet<Integer> unwritten = new TreeSet<>();
 
     long get(int node) {
         return positions.getOrDefault(node, 0L);
@@ -19,6 +19,11 @@ final class PeerPositions {
             positions.put(node, position);
             unwritten.add(node);
         }
+    }
+
+    void forget(int firstNode, int lastNode) {
+        positions.subMap(firstNode, true, lastNode, true).clear();
+        unwritten.subSet(firstNode, true, lastNode, true).clear();
     }
 
     void replay(LogRecord.Witness record) {

@@ -209,6 +209,13 @@ final class SegmentedWal implements Wal, GroupCommit.Listener {
     }
 
     @Override
+    public void forgetWitnessed(int firstNode, int lastNode) {
+        synchronized (commits) {
+            witnesses.forget(firstNode, lastNode);
+        }
+    }
+
+    @Override
     public long pendingBytes() {
         return commits.end() - commits.durableEnd();
     }

@@ -103,6 +103,9 @@ public interface Wal extends AutoCloseable {
     /** Notes a peer's position if it is higher. Cheap to call often: the next sync writes only the latest. */
     void witness(int node, long position);
 
+    /** Stops carrying the witnessed positions of these nodes forward. A start may still find any of them. */
+    void forgetWitnessed(int firstNode, int lastNode);
+
     /** The last that was saved, or no bytes. */
     byte[] note();
 

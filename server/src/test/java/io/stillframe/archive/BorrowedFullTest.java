@@ -74,7 +74,12 @@ class BorrowedFullTest {
         List<Version> history = new ArrayList<>();
         owners.archive.forEachVersion(
                 owners.archive.chain(null), dumped.getFirst().key(), history::add);
-        assertThat(history).containsExactly(dumped.getFirst());
+        assertThat(history.getFirst()).isEqualTo(dumped.getFirst());
+        List<Version> ofLender = new ArrayList<>();
+        owners.archive.forEachVersion(
+                owners.archive.chain(asOf, "a"), dumped.getFirst().key(), ofLender::add);
+        ofLender.removeIf(version -> version.timestamp() > bornAt);
+        assertThat(history.subList(1, history.size())).isEqualTo(ofLender);
     }
 
     @Test
@@ -130,6 +135,41 @@ class BorrowedFullTest {
         Archive copy = copyTo(far, new CopyRetention(50 * Owners.SECOND, Tiers.NONE));
 
         assertThat(copy.list()).extracting(BackupSummary::id).contains(dropped);
+    }
+
+    @Test
+    void suchWritesStayInBothPlacesOnceTheirClusterHasComeBack() {
+        long fork = owners.owner.saved;
+        String dropped = owners.incremental();
+        MemoryDestination far = new MemoryDestination();
+        copyTo(far, CopyRetention.ALL);
+        owners.borrow(owners.bear("b", fork));
+        owners.pass(60);
+        owners.failOver("a");
+        owners.export();
+        owners.pass(600);
+        owners.incremental();
+
+        Archive copy = copyTo(far, new CopyRetention(50 * Owners.SECOND, Tiers.NONE));
+        assertThat(owners.prune(owners.owner.saved, Tiers.NONE)).isNotEmpty().doesNotContain(dropped);
+
+        assertThat(copy.list()).extracting(BackupSummary::id).contains(dropped);
+    }
+
+    @Test
+    void aKeysHistoryIsAlsoReadFromAnIncrementalThatLeadsIntoTheNextTenure() {
+        long saved = owners.owner.saved;
+        owners.pass(1);
+        Version last = new Version(owners.owner.history.anyKey(), owners.owner.now(), new byte[1]);
+        owners.owner.history.add(last);
+        owners.bear("b", last.timestamp());
+        owners.bear("a", owners.owner.saved);
+        owners.owner.saved = saved;
+        owners.incremental();
+
+        List<Version> history = new ArrayList<>();
+        owners.archive.forEachVersion(owners.archive.chain(last.timestamp(), "a"), last.key(), history::add);
+        assertThat(history).contains(last);
     }
 
     @Test

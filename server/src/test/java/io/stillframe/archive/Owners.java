@@ -162,7 +162,8 @@ final class Owners {
                                 null,
                                 tiers,
                                 age -> owner.now() - age.toNanos())
-                        .after(archive.deletions().predecessorsOf(owner.id, _ -> true)));
+                        .after(archive.deletions().predecessorsOf(owner.id, _ -> true))
+                        .sparing(archive.deletions().sparedTenuresOf(owner.id, _ -> true)));
     }
 
     private String save(String id, Kind kind, long from) {

@@ -195,7 +195,6 @@ public final class BorrowScenario {
         owner = next;
         ownerId = next.status().clusterId();
         writes.put(ownerId, next.acknowledged);
-        abandoned.remove(ownerId);
         takeOver(inheritance);
         return goesBack;
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
 import io.stillframe.backup.api.ImportCalls;
 import io.stillframe.backup.api.ImportedFile;
@@ -15,6 +16,7 @@ import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.RowFormat;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.work.Totals;
+import io.stillframe.meta.Admin;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -230,6 +232,21 @@ class ImportTest extends ClusterFixture {
 
     private List<Version> savedAt(Long time) {
         return Acknowledged.withoutTimestamps(History.restore(archive, time));
+    }
+
+    @Test
+    void aHugeImportIsCutIntoRangesOfTheSizeThatItsDataCallsFor() {
+        long bytes = 40_000_000_000_000L;
+        ImportedFile file = new ImportedFile(CHECKSUM, rows.size(), bytes, 0, List.of());
+
+        missing(cluster.call(new ImportCalls.StartImport(cluster.newRequestId(), SPAN, file)));
+
+        String size = cluster.call(new Admin.ListSettings()).settings().stream()
+                .filter(setting -> setting.name().equals("range.auto-size"))
+                .findFirst()
+                .orElseThrow()
+                .value();
+        KnownIssue.expectedToFail("512MiB", () -> assertThat(size).isEqualTo("4096MiB"));
     }
 
     private JobInfo start() {

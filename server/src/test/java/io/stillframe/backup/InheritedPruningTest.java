@@ -5,20 +5,21 @@ import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleOptions;
-import io.stillframe.backup.switchover.Switchover;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
-import io.stillframe.runtime.Futures;
-import io.stillframe.sim.SimProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Which of a former owner's backups the schedule that came from it deletes. */
@@ -28,6 +29,7 @@ class InheritedPruningTest extends ClusterFixture {
 
     private final TestCluster first = cluster;
     private final String firstId = first.status().clusterId();
+    private final SwitchoverCommand switchover = new SwitchoverCommand(simulator);
 
     @Test
     void thoseThatAreTheSuccessorsPastAgeOut() {
@@ -44,18 +46,9 @@ class InheritedPruningTest extends ClusterFixture {
     @Test
     void soTheyDoAfterASwitchover() {
         schedule(KEEP);
-        TestCluster standby = anotherCluster("b", 1);
-        standby.until(standby.startStandby(), shown -> shown.lagSeconds() != null);
+        TestCluster standby = newStandby();
         cluster.write(List.of(key(1)), 20);
-        SimProcess command = simulator.newMachine("desk").start();
-        CompletableFuture<Switchover.Result> switched = Switchover.run(
-                command,
-                command.newLoop("command"),
-                List.of(first.nodes.getFirst().address()),
-                List.of(standby.nodes.getFirst().address()),
-                _ -> {});
-        simulator.await("the switchover", KEEP, switched::isDone);
-        Futures.await(switched);
+        switchover.run(first, standby);
         pass(UNTIL_ALL_HAS_AGED);
 
         assertThat(archive.list()).extracting(BackupSummary::clusterId).doesNotContain(firstId);
@@ -90,6 +83,107 @@ class InheritedPruningTest extends ClusterFixture {
     }
 
     @Test
+    void norByWayOfASwitchoverBackToTheirCluster() {
+        schedule(Duration.ofDays(35));
+        long moment = writeAndSave();
+        TestCluster standby = newStandby();
+        switchover.run(first, standby);
+        cluster = standby;
+        cluster.call(new ScheduleCalls.DropSchedule(1));
+        schedule(KEEP);
+
+        switchover.run(standby, first);
+        pass(UNTIL_ALL_HAS_AGED);
+        assertFirstRestores(moment);
+
+        switchover.run(first, standby);
+        pass(UNTIL_ALL_HAS_AGED);
+        assertFirstRestores(moment);
+    }
+
+    @Test
+    void statusNamesTheOwnBackupsThatAShorterRetentionSparesAfterTheWayBack() {
+        schedule(Duration.ofDays(35));
+        TestCluster standby = newStandby();
+        switchover.run(first, standby);
+        long back = switchover.run(standby, first).asOf();
+        long schedule = first.call(new ScheduleCalls.ListSchedules())
+                .schedules()
+                .getFirst()
+                .schedule();
+        first.call(new ScheduleCalls.AlterSchedule(
+                schedule, Json.MAPPER.createObjectNode().put("keep_nanos", KEEP.toNanos())));
+        pass(UNTIL_ALL_HAS_AGED + 60);
+        assertThat(first.status().warnings())
+                .anyMatch(warning -> warning.contains("past --keep") && warning.contains("backup delete"));
+
+        Set<String> earlier = archive.list().stream()
+                .filter(backup -> backup.asOf() < back || !backup.clusterId().equals(firstId))
+                .map(BackupSummary::id)
+                .collect(Collectors.toSet());
+        archive.deletions().delete(earlier, Long.MAX_VALUE, Runnable::run);
+        pass(45);
+        assertThat(first.status().warnings()).noneMatch(warning -> warning.contains("past --keep"));
+    }
+
+    @Test
+    void underOneRetentionAllAgesOutAfterTheWayBack() {
+        schedule(KEEP);
+        TestCluster standby = newStandby();
+        cluster.write(List.of(key(1)), 20);
+        switchover.run(first, standby);
+        long back = switchover.run(standby, first).asOf();
+        pass(UNTIL_ALL_HAS_AGED);
+
+        assertThat(archive.list()).allMatch(backup -> backup.asOf() > back && !backup.borrows());
+    }
+
+    @Test
+    void aFormerOwnersEarlierTenureAgesOutAlthoughItsLastIsGone() {
+        schedule(KEEP);
+        TestCluster standby = newStandby();
+        switchover.run(first, standby);
+        pass(25);
+        String pinned = archive.list().stream()
+                .filter(full -> !full.clusterId().equals(firstId) && full.startsChain() && !full.borrows())
+                .findFirst()
+                .orElseThrow()
+                .id();
+        archive.deletions().pins().pin(pinned, null);
+        switchover.run(standby, first);
+        switchover.run(first, standby);
+        switchover.run(standby, first);
+        pass(UNTIL_ALL_HAS_AGED);
+
+        archive.deletions().pins().unpin(pinned);
+        pass(45);
+
+        assertThat(archive.list()).extracting(BackupSummary::clusterId).containsOnly(firstId);
+    }
+
+    @Test
+    void aThirdStandbyWhoseHoldHasEndedGoesOnFromTheSuccessorsFull() {
+        schedule(KEEP);
+        TestCluster third = anotherCluster("c", 1);
+        JobInfo job = third.untilWaitingFor(third.startStandby(), "next backup");
+        third.call(new JobCalls.PauseJob(job.job()));
+        writeAndSave();
+        long fork = switchover.run(first, newStandby()).asOf();
+        destination.beforeEachCall((_, _) -> destination.files().keySet().removeIf(name -> name.startsWith("holds/")));
+        pass(UNTIL_ALL_HAS_AGED);
+
+        third.call(new JobCalls.ResumeJob(job.job()));
+        pass(30);
+
+        assertThat(third.status().warnings()).anyMatch(warning -> warning.contains("no backups of cluster " + firstId));
+        KnownIssue.expectedToFail(
+                "the standby's time",
+                () -> assertThat(third.show(job).asOf())
+                        .as("the standby's time")
+                        .isGreaterThan(fork));
+    }
+
+    @Test
     void theTimeUntilTheRecoveryDoesNotAgeThem() {
         schedule(KEEP);
         long moment = writeAndSave();
@@ -111,6 +205,12 @@ class InheritedPruningTest extends ClusterFixture {
                 .put("keep_nanos", keep.toNanos()));
         cluster.call(new ScheduleCalls.AddSchedule(cluster.newRequestId(), URI, true, options));
         pass(25);
+    }
+
+    private TestCluster newStandby() {
+        TestCluster standby = anotherCluster("b", 1);
+        standby.until(standby.startStandby(), shown -> shown.lagSeconds() != null);
+        return standby;
     }
 
     /** Gives a time after the write, which a full follows. */

@@ -2,6 +2,7 @@ package io.stillframe.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobInfo;
@@ -67,8 +68,9 @@ class LargeLoadTest extends ClusterFixture {
         assertThat(writes).hasSizeGreaterThan(10);
         assertSavedIfOlder(writes, ContinuousBackup.PERIOD.plusSeconds(2));
         jobs.forEach(cluster::completed);
+        KnownIssue.expectedToFail("to be greater than or equal to", () -> assertAWriteIsSaved(10));
         // The rows take as long to save as they took to load, and not the 400 s of export.rate.
-        assertThat(savedAt(assertAWriteIsSaved(40))).isEqualTo(cluster.contents());
+        assertThat(savedAt(assertAWriteIsSaved(30))).isEqualTo(cluster.contents());
 
         List<Version> after = restoredKeysAt(filled);
         assertThat(restoredKeysAt(archive.list().getLast().asOf())).isEqualTo(after);

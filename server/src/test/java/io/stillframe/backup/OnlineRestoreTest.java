@@ -6,22 +6,13 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.archive.Archive;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.MemoryDestination;
-import io.stillframe.archive.format.DataFiles;
-import io.stillframe.archive.format.Keyring;
-import io.stillframe.archive.format.Manifest;
-import io.stillframe.archive.format.PieceIndex;
-import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RecoveryCalls;
-import io.stillframe.backup.api.RepairCalls;
-import io.stillframe.backup.api.RepairCalls.RepairRanges;
-import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.backup.restore.PieceLoader;
@@ -51,35 +42,14 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** {@code init --restore --online}. */
 @Execution(ExecutionMode.CONCURRENT)
-class OnlineRestoreTest extends ClusterFixture {
-    private static final int KEYS = 240;
-    private static final int KEYS_PER_RANGE = 20;
-    private static final int VALUE_BYTES = 1000;
-    private static final byte[] VALUE = {'1'};
-
-    private JobInfo full;
-    private List<Version> saved;
-    private TestCluster restored;
-
-    @BeforeEach
-    void backUp() {
-        cluster.splitEvery(KEYS, KEYS_PER_RANGE);
-        cluster.load(KEYS, VALUE_BYTES);
-        full = cluster.completed(cluster.startFull());
-        cluster.write(List.of(key(7)), -1);
-        cluster.write(List.of(key(8), key(KEYS - 1)), 10);
-        cluster.completed(cluster.startIncremental());
-        saved = cluster.contents();
-    }
+class OnlineRestoreTest extends OnlineFixture {
 
     @Test
     void itServesBeforeItHasReadTheCatalogOfTheFull() {
@@ -353,100 +323,7 @@ class OnlineRestoreTest extends ClusterFixture {
         assertThatThrownBy(this::start).hasMessageContaining("upgrade finalize");
     }
 
-    @Test
-    void aRepairTakesTheKeysThatTheSurvivorLacksFromTheClustersOwnBackups() {
-        JobInfo job = servePaused();
-        restored.await(() -> restored.client.delete(key(0)));
-        ScheduleOptions continuous = ScheduleOptions.DEFAULTS.with(
-                Json.MAPPER.createObjectNode().put("full", "0 0 29 2 *").put("continuous", true));
-        restored.call(new ScheduleCalls.AddSchedule(1, URI, true, continuous));
-        pass(15);
-        restored.nodes.subList(0, 2).forEach(TestNode::cutPower);
-        pass(3);
-
-        restored.until(
-                () -> new RepairRanges(List.of(1, 2), URI, null, false, false, true, false),
-                report -> report.waitingFor() == null);
-
-        assertThat(restored.contents()).isEqualTo(saved.subList(1, saved.size()));
-        restored.call(new JobCalls.ResumeJob(job.job()));
-        restored.hurry(job);
-        assertThat(restored.contents()).isEqualTo(saved.subList(1, saved.size()));
-    }
-
-    @Test
-    void soItsDryRunDoesNotPromiseTheSurvivorsLastWrites() {
-        servePaused();
-        // The last range then has two pieces, and the write loads only one.
-        restored.call(new Admin.MergeRanges(key(KEYS - KEYS_PER_RANGE)));
-        ScheduleOptions rarely =
-                ScheduleOptions.DEFAULTS.with(Json.MAPPER.createObjectNode().put("full", "0 0 29 2 *"));
-        restored.call(new ScheduleCalls.AddSchedule(1, URI, true, rarely));
-        long unsaved = restored.await(() -> restored.client.put(key(KEYS - 1), VALUE));
-        pass(3);
-        restored.nodes.subList(0, 2).forEach(TestNode::cutPower);
-        pass(3);
-
-        RepairReport plan = restored.until(
-                () -> new RepairRanges(List.of(1, 2), URI, null, false, false, true, true),
-                report -> !report.spans().isEmpty());
-
-        assertThat(plan.spans().getLast().exactThrough()).isLessThan(unsaved);
-        assertThat(plan.spans().getLast().source()).isEqualTo(RepairCalls.Source.BACKUP);
-        assertThatThrownBy(() -> restored.call(new RepairRanges(List.of(1, 2), null, null, true, false, true, true)))
-                .hasMessageContaining("lacks keys of an online restore");
-    }
-
-    private JobInfo start() {
-        return restored.call(new JobCalls.RestoreOnline(
-                new JobCalls.RestoreCluster(restored.newRequestId(), URI, null, NEWEST, null, false)));
-    }
-
-    private JobInfo serve() {
-        restored = cluster.replace(new Admin.InitForRestore());
-        return restored.until(start(), JobInfo::serving);
-    }
-
-    /** With its ranges made, and next to nothing loaded. */
-    private JobInfo servePaused() {
-        restored = cluster.replace(new Admin.InitForRestore());
-        restored.set("restore.rate", "1KiB");
-        restored.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
-        JobInfo job = restored.untilWaitingFor(start(), ": the collection");
-        restored.call(new JobCalls.PauseJob(job.job()));
-        pass(1);
-        restored.nodes.forEach(TestNode::release);
-        return job;
-    }
-
-    private Version get(Key key) {
-        return restored.await(() -> restored.client.get(key));
-    }
-
-    private byte[] valueOf(Key key) {
-        return saved.stream()
-                .filter(row -> row.key().equals(key))
-                .findFirst()
-                .orElseThrow()
-                .value();
-    }
-
     private static Write putIfAbsent(Key key) {
         return new Write(List.of(new Condition.HasVersion(key, 0)), List.of(Step.put(key, VALUE)), false);
-    }
-
-    private String fileWith(JobInfo backup, Key key) {
-        MemoryDestination files = destination.withoutFaults();
-        DataFiles reader = new DataFiles(files, new Keyring(null, new CollectionLog(files)));
-        Manifest manifest = new Archive(files, null).manifest(backup.id());
-        return new PieceIndex(reader, manifest, new Span(key, key.next()))
-                .nextSection()
-                .file();
-    }
-
-    private <T> void assertNotLoaded(Supplier<CompletableFuture<T>> request) {
-        assertThatThrownBy(() -> restored.await(request))
-                .matches(failure -> Futures.codeOf(failure) == ErrorCode.UNAVAILABLE)
-                .hasMessageContaining("has yet to load");
     }
 }

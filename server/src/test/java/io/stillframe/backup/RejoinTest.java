@@ -6,6 +6,7 @@ import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.JobState;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +46,7 @@ class RejoinTest extends FailoverFixture {
         RejoinCalls.Rejoining begun = beginRejoin(cluster);
         assertThat(serves(cluster)).isFalse();
         assertThat(begun.dropped().older()).isNull();
+        assertThat(begun.dropped().mayLackDeletes()).isFalse();
         assertThat(read(cluster, begun)).containsExactlyInAnyOrderElementsOf(lost);
         JobInfo job = confirm(cluster, begun);
         next.write(List.of(key(21)), -1);
@@ -173,8 +176,9 @@ class RejoinTest extends FailoverFixture {
         assertThat(cluster.contents()).isEqualTo(third.contents());
     }
 
-    @Test
-    void theRowsOfARestoreThatRanAtTheForkAreDroppedToo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRowsOfARestoreThatRanAtTheForkAreDroppedToo(boolean forkIsDeleted) {
         cluster.set("restore.rate", "4KiB");
         cluster.load(40, 5000);
         cluster.completed(cluster.startIncremental());
@@ -185,12 +189,39 @@ class RejoinTest extends FailoverFixture {
         TestCluster third = anotherCluster("c", 1);
         promote(third, third.startStandby());
         cluster.hurry(into);
+        put(third, key(1));
         takeOver(third);
+        if (forkIsDeleted) {
+            third.completed(third.startFull());
+            deleteTheFormerBackups();
+        }
 
         RejoinCalls.Rejoining begun = beginRejoin(cluster);
-        assertThat(read(cluster, begun)).hasSize(40);
+        assertThat(read(cluster, begun))
+                .hasSize(40)
+                .allMatch(row -> row.key().toString().startsWith("old/"));
         promote(cluster, confirm(cluster, begun));
         assertThat(cluster.contents()).isEqualTo(third.contents()).hasSize(40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itSavesTheOldDeleteOfAKeyThatTheSuccessorHasWrittenOrSaysThatItMayNot(boolean forkIsDeleted) {
+        cluster.set("history.retention", "5s");
+        writeOn(cluster);
+        put(next, key(15));
+        takeOver(next);
+        pass(30);
+        next.completed(next.startFull());
+        if (forkIsDeleted) {
+            deleteTheFormerBackups();
+        }
+
+        RejoinCalls.Rejoining begun = beginRejoin(cluster);
+
+        boolean isSaved = read(cluster, begun)
+                .contains(new Version(key(15), begun.dropped().from(), null));
+        assertThat(begun.dropped().mayLackDeletes()).isEqualTo(forkIsDeleted).isNotEqualTo(isSaved);
     }
 
     /** The keys close a little before the period that backups are told of. */
@@ -231,6 +262,7 @@ class RejoinTest extends FailoverFixture {
 
         RejoinCalls.Rejoining begun = beginRejoin(cluster);
         assertThat(begun.dropped().older().reference().inOwnHistory()).isTrue();
+        assertThat(begun.dropped().mayLackDeletes()).isFalse();
         assertThat(read(cluster, begun))
                 .containsExactlyInAnyOrder(
                         lost.get(1),
@@ -309,7 +341,12 @@ class RejoinTest extends FailoverFixture {
     }
 
     private void deleteTheFormerBackups() {
-        archive.deletions().delete(Set.of(full.id()), Long.MAX_VALUE, Runnable::run);
+        String former = cluster.status().clusterId();
+        Set<String> ids = archive.list().stream()
+                .filter(backup -> backup.clusterId().equals(former))
+                .map(BackupSummary::id)
+                .collect(Collectors.toSet());
+        archive.deletions().delete(ids, Long.MAX_VALUE, Runnable::run);
     }
 
     private void assertRefuses(TestCluster some, String reason) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
@@ -436,6 +437,23 @@ class ScheduleHoldTest extends ClusterFixture {
         pass(45);
 
         assertUnbroken();
+    }
+
+    @Test
+    void aNewContinuousScheduleExportsNoFullBesideOneThatItCanFollow() {
+        cluster.set("history.retention", "1m");
+        cluster.completed(cluster.startFull());
+
+        cluster.call(new CreateSchedule(1, URI, null, NEVER, null, 0, false, true, Pace.USUAL, false));
+        pass(30);
+
+        long recent = secondsAgo(10);
+        assertThat(archive.contents().restorable()).singleElement().matches(period -> period.to() > recent);
+        KnownIssue.expectedToFail(
+                "Expected size: 1 but was: 2",
+                () -> assertThat(archive.list())
+                        .filteredOn(backup -> backup.kind() == Kind.FULL)
+                        .hasSize(1));
     }
 
     @Test

@@ -7,18 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stillframe.archive.Archive;
 import io.stillframe.backup.api.DrillReport;
+import io.stillframe.backup.api.JobCalls;
+import io.stillframe.backup.api.JobKind;
+import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.Drilling;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.backup.drill.Trial;
 import io.stillframe.backup.drill.Trials;
 import io.stillframe.backup.tasks.Task;
+import io.stillframe.environment.NodeMemory.Share;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,11 +130,69 @@ class ScheduledDrillTest extends ClusterFixture {
     }
 
     @Test
+    void aRestoreOnANodeDoesNotBeginAgainWhenAWorkerAppears() {
+        create(YEARLY + ", 'continuous': true, 'policy': {'drill': '0 * * * * *'}");
+        pass(5);
+        // A simulated node can start no process. One refuses the restore, and on the others it hangs at its start.
+        TestNode coordinator = cluster.coordinator();
+        coordinator.memory().budget(Share.RESTORES).take(1L << 30);
+        List<TestNode> others =
+                cluster.nodes.stream().filter(node -> node != coordinator).toList();
+        cluster.until(
+                JobCalls.ListJobs::new,
+                list -> list.jobs().stream()
+                        .anyMatch(job -> job.kind() == JobKind.FINGERPRINT && job.state() == JobState.COMPLETE));
+        others.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
+        pass(15);
+
+        SimWorker worker = new SimWorker(simulator, outside);
+        pass(25);
+
+        assertThat(worker.done).noneMatch(Task.Restore.class::isInstance);
+        assertThat(nextReport().error()).as("once the node has been given up").isNull();
+    }
+
+    @Test
+    void aDrillThatStartsLateStillFindsItsMoment() {
+        create("'full': '*/20 * * * * *', 'keep_nanos': 30000000000, 'policy': {'drill': '5 * * * * *'}");
+        AtomicBoolean started = new AtomicBoolean();
+        new SimWorker(simulator, outside, trial -> new LateTrial(started, new SimTrial(outside, trial)))
+                .slowDown(Duration.ofMillis(200));
+        cluster.until(Admin.GetStatus::new, _ -> drilling().running());
+        pass(100);
+        started.set(true);
+
+        DrillReport report = nextReport();
+
+        assertThat(report.error()).isNull();
+        pass(25);
+        assertThat(outside.list()).noneMatch(backup -> backup.asOf() <= report.asOf());
+    }
+
+    @Test
     void badOptionsAreRefused() {
         assertThatThrownBy(() -> create(YEARLY + ", 'policy': {'drill': 'often'}"))
                 .hasMessageContaining("cron");
         assertThatThrownBy(() -> create(YEARLY + ", 'policy': {'drill_sample_bytes': 1}"))
                 .hasMessageContaining("needs --drill");
+    }
+
+    private record LateTrial(AtomicBoolean started, SimTrial trial) implements Trials.Running {
+        @Override
+        public Trial.@Nullable Result poll() {
+            return started.get() ? trial.poll() : null;
+        }
+
+        @Override
+        public double progress() {
+            return 0;
+        }
+
+        @Override
+        public void abandon() {}
+
+        @Override
+        public void close() {}
     }
 
     private static final class EndlessTrial implements Trials.Running {

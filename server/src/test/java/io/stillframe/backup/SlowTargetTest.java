@@ -23,7 +23,7 @@ class SlowTargetTest extends ClusterFixture {
     @CsvSource({"2,false", "2,true", "259200,false", "259200,true"})
     void aStandbyOpensWithoutThem(int slowSeconds, boolean atOnce) {
         JobInfo full = saveKeysThatWillExpire();
-        TestCluster standby = slowBy(slowSeconds);
+        TestCluster standby = slowBy("b", slowSeconds);
         JobInfo job = standby.untilWaitingFor(standby.startStandby(), "next backup");
         assertThat(standby.show(job).asOf()).isEqualTo(full.asOf());
         JobInfo last = saveJustAfterTheyExpire();
@@ -56,12 +56,39 @@ class SlowTargetTest extends ClusterFixture {
         assertHasOnlyTheLastingKeys(standby);
     }
 
+    @Test
+    void soDoesOneThatHasGoneOnToASuccessor() {
+        saveKeysThatWillExpire();
+        TestCluster successor = slowBy("b", 300);
+        TestCluster third = slowBy("c", 300);
+        JobInfo job = third.untilWaitingFor(third.startStandby(), "next backup");
+        saveJustAfterTheyExpire();
+        FailoverFixture.promote(successor, successor.startStandby());
+        successor.completed(successor.call(new JobCalls.CreateBackup(
+                successor.newRequestId(),
+                TestCluster.URI,
+                null,
+                true,
+                JobCalls.NEWEST,
+                false,
+                true,
+                null,
+                false,
+                true)));
+        pass(20);
+
+        JobInfo promoted = third.completed(third.call(new JobCalls.PromoteJob(job.job(), false)));
+
+        assertThat(promoted.asOf()).as("the successor's time").isLessThan(deadline);
+        assertHasOnlyTheLastingKeys(third);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"all", "prefix", "replace"})
     void aRestoreLeavesThemOut(String kind) {
         JobInfo full = saveKeysThatWillExpire();
         saveJustAfterTheyExpire();
-        TestCluster target = slowBy(300);
+        TestCluster target = slowBy("b", 300);
 
         if (kind.equals("replace")) {
             target.completed(target.startRestore(full.asOf(), ""));
@@ -94,8 +121,8 @@ class SlowTargetTest extends ClusterFixture {
         return cluster.completed(cluster.startIncremental());
     }
 
-    private TestCluster slowBy(int seconds) {
-        TestCluster other = anotherCluster("b", 3);
+    private TestCluster slowBy(String name, int seconds) {
+        TestCluster other = anotherCluster(name, 3);
         other.nodes.forEach(node -> node.setWallError(Duration.ofSeconds(-seconds)));
         return other.replace(new Admin.Init());
     }

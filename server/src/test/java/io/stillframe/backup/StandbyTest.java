@@ -4,6 +4,7 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.Layout;
@@ -213,6 +214,18 @@ class StandbyTest extends ClusterFixture {
             assertThat(standby.show(job).asOf()).isEqualTo(reached.asOf());
         }
         assertPromotesTo(reached, true);
+    }
+
+    @Test
+    void aFirstLoadThatMeetsDamageGoesAsFarAsTheSoundBackups() {
+        JobInfo sound = changeAndBackUp(0);
+        History.flipABitOf(destination, changeAndBackUp(1).id());
+        TestCluster other = anotherCluster("c", 1);
+
+        JobInfo first =
+                other.until(other.startStandby(), shown -> shown.error() != null || shown.asOf() == sound.asOf());
+
+        KnownIssue.expectedToFail("damaged", () -> assertThat(first.error()).isNull());
     }
 
     static IntStream seeds() {

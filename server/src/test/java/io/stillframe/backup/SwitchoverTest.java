@@ -1,6 +1,7 @@
 package io.stillframe.backup;
 
 import static io.stillframe.backup.FailoverFixture.usersWithRights;
+import static io.stillframe.backup.SwitchoverCommand.start;
 import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.TestCluster.key;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -35,7 +36,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +86,20 @@ class SwitchoverTest extends ClusterFixture {
                 schedule(cluster).schedule(), Json.MAPPER.createObjectNode().put("full", "* * * * * *")));
         pass(3 + secondsLater);
         cluster.write(List.of(key(1)), 30);
+
+        switchOver(cluster, standby);
+        assertThat(archive.list()).anyMatch(BackupSummary::borrows);
+    }
+
+    @Test
+    void norDoesOneThatFallsDueWhileTheSwitchoverIsCutOff() {
+        follow(false);
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, URI, null, "* * * * * *", null, 0, false, false, Pace.USUAL, false));
+        pass(5);
+        cluster.write(List.of(key(1)), 30);
+        cutOffAt(Step.SAVING);
+        pass(3);
 
         switchOver(cluster, standby);
         assertThat(archive.list()).anyMatch(BackupSummary::borrows);
@@ -233,7 +247,7 @@ class SwitchoverTest extends ClusterFixture {
     void aStandbyThatIsPromotedByHandAfterTheCommitHasEveryWrite(int secondsLater, boolean atOnce) {
         long job = follow(false).job();
         cluster.write(List.of(key(1), key(500)), 30);
-        cutOffBeforeTheOpening();
+        cutOffAt(Step.OPENING);
         cluster.nodes.forEach(TestNode::cutPower);
         pass(secondsLater);
 
@@ -246,7 +260,7 @@ class SwitchoverTest extends ClusterFixture {
         long job = follow(true).job();
         setUser(cluster, "ann");
         cluster.write(List.of(key(1), key(500)), 30);
-        cutOffBeforeTheOpening();
+        cutOffAt(Step.OPENING);
         pass(10);
         cluster.call(new RecoveryCalls.Reopen());
         assertThat(usersWithRights(cluster)).containsExactly("ann");
@@ -263,7 +277,7 @@ class SwitchoverTest extends ClusterFixture {
     void aSwitchoverThatIsRepeatedAfterAPromotionBringsTheUsersAndUndoesNoChange() {
         long job = follow(true).job();
         List.of("ann", "bob").forEach(name -> setUser(cluster, name));
-        cutOffBeforeTheOpening();
+        cutOffAt(Step.OPENING);
         standby.completed(standby.call(new JobCalls.PromoteJob(job, false)));
         standby.call(new UserCalls.SetUser("bob", List.of(Key.of("less/")), List.of(), false));
 
@@ -330,6 +344,44 @@ class SwitchoverTest extends ClusterFixture {
     }
 
     @Test
+    void aFormerSourceThatWasLoadedAnewDoesNotComeBackWithItsOldRetention() {
+        follow(true);
+        cluster.call(keepFor(Duration.ofHours(1)));
+        long job = switchOver(cluster, standby).standbyJob();
+        standby.call(keepFor(Duration.ofDays(30)));
+        cluster.ended(cluster.call(new JobCalls.CancelJob(job)));
+        JobCalls.StartRestore again = new JobCalls.StartRestore(
+                cluster.newRequestId(),
+                URI,
+                null,
+                JobCalls.NEWEST,
+                Key.EMPTY,
+                standby.status().clusterId());
+        cluster.untilWaitingFor(cluster.call(new JobCalls.StartStandby(again)), "next backup");
+
+        switchOver(standby, cluster);
+        assertThat(schedule(cluster).keepSeconds())
+                .isEqualTo(Duration.ofDays(30).toSeconds());
+    }
+
+    @Test
+    void aKeysHistoryInTheBackupsGoesThereAndBack() {
+        follow(true);
+        cluster.write(List.of(key(1)), 5);
+        switchOver(cluster, standby);
+        cluster.write(List.of(key(1)), 6);
+        cluster.write(List.of(key(1)), -1);
+        switchOver(standby, cluster);
+
+        List<Version> history = new ArrayList<>();
+        archive.forEachVersion(archive.chain(null), key(1), history::add);
+        assertThat(history)
+                .containsAll(cluster.acknowledged.changes(0, Long.MAX_VALUE).stream()
+                        .filter(version -> version.key().equals(key(1)))
+                        .toList());
+    }
+
+    @Test
     void aSettingThatAStandbyHasOnlyInheritedFollowsItsSourceAgain() {
         cluster.set("history.retention", "5h");
         follow(true);
@@ -369,14 +421,18 @@ class SwitchoverTest extends ClusterFixture {
         return standby.untilWaitingFor(standby.startStandby(), "next backup");
     }
 
-    private void cutOffBeforeTheOpening() {
+    private void cutOffAt(Step last) {
         SimProcess command = desk.start();
         start(command, cluster, standby, step -> {
-            if (step == Step.OPENING) {
+            if (step == last) {
                 command.kill();
             }
         });
-        simulator.await("the commit", PATIENCE, () -> !command.isAlive());
+        simulator.await("the cut", PATIENCE, () -> !command.isAlive());
+    }
+
+    private static ScheduleCalls.AlterSchedule keepFor(Duration age) {
+        return new ScheduleCalls.AlterSchedule(1, Json.MAPPER.createObjectNode().put("keep_nanos", age.toNanos()));
     }
 
     private static void setUser(TestCluster of, String name) {
@@ -384,19 +440,7 @@ class SwitchoverTest extends ClusterFixture {
     }
 
     private Switchover.Result switchOver(TestCluster from, TestCluster to) {
-        CompletableFuture<Switchover.Result> result = start(desk.start(), from, to, _ -> {});
-        simulator.await("the switchover", PATIENCE, result::isDone);
-        return Futures.await(result);
-    }
-
-    private static CompletableFuture<Switchover.Result> start(
-            SimProcess command, TestCluster from, TestCluster to, Consumer<Step> onStep) {
-        return Switchover.run(
-                command,
-                command.newLoop("command"),
-                List.of(from.nodes.getFirst().address()),
-                List.of(to.nodes.getLast().address()),
-                onStep);
+        return new SwitchoverCommand(simulator, desk).run(from, to);
     }
 
     private static ScheduleCalls.ScheduleInfo schedule(TestCluster of) {

@@ -322,6 +322,25 @@ class OverloadTest extends ModelTestBase {
         assertThat(served).isEqualTo(started);
     }
 
+    /** All would end within their timeout, but the client judges its backlog by the pace of cold nodes. */
+    @Test
+    void transactionsAreNotRefusedWhileNodesWarmUpAfterAnOutage() {
+        answerAfter(Duration.ofSeconds(8));
+        offerTransactionsAndPutsOfOneKey(8);
+        answerAfter(Duration.ofMillis(50));
+        int servedBefore = served;
+        offerTransactionsAndPutsOfOneKey(5);
+        assertThat(served - servedBefore)
+                .as("a transaction and a put for each answer")
+                .isGreaterThan(2 * 5_000 / 50 * 9 / 10);
+        answerAfter(Duration.ofMillis(10));
+        offerTransactionsAndPutsOfOneKey(15);
+
+        assertThat(unfinished()).isZero();
+        KnownIssue.expectedToFail(
+                "refusals", () -> assertThat(refused).as("refusals").isZero());
+    }
+
     @Test
     void aBatchOfTransactionsThatTakesLongIsNotRefused() {
         answerAfter(Duration.ofMillis(50));

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Lifetime;
 import io.stillframe.protocol.Request;
@@ -15,11 +17,16 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Write;
+import io.stillframe.range.Ranges;
+import io.stillframe.runtime.Futures;
+import io.stillframe.sim.release.PreviousRelease;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +104,45 @@ class OutageOnProbationTest {
         cluster.runFor(Duration.ofSeconds(15));
 
         assertThat(replies.toString()).matches("(-UNAVAILABLE [^\\r]*outage[^\\r]*\\r\\n){3}:-2\\r\\n");
+    }
+
+    @Test
+    void aLifetimeIsRefusedAtOnceAlsoWhenItsLeaderHasJustBeenLost() {
+        rebootWith(DAYS);
+        cluster.withId(cluster.call(new Admin.ListRanges(SESSION))
+                        .ranges()
+                        .getFirst()
+                        .leader())
+                .cutPower();
+
+        CompletableFuture<Long> write = cluster.client().put(SESSION, ONE, Duration.ofHours(1));
+        cluster.runFor(Duration.ofSeconds(10));
+
+        KnownIssue.expectedToFail(
+                "the write", () -> assertThat(write).as("the write").isDone());
+        assertThatThrownBy(() -> cluster.result(write))
+                .matches(failure -> Futures.codeOf(failure) == ErrorCode.UNKNOWN);
+    }
+
+    @Test
+    void aRestartBesideOneClockThatIsAheadRefusesNoTtl() {
+        cluster.nodes.getLast().machine.setWallError(Duration.ofSeconds(5));
+        cluster.runFor(Duration.ofSeconds(30));
+        TestNode restarted = cluster.nodes.getFirst();
+        restarted.kill();
+        cluster.runFor(Duration.ofSeconds(3));
+        restarted.start();
+        cluster.simulator.await("the node", Duration.ofSeconds(30), restarted::isServing);
+        StringBuilder replies = new StringBuilder();
+        Consumer<String> redis = cluster.connectByRedis(restarted, replies);
+
+        for (int tries = 0; tries < 50; tries++) {
+            redis.accept("TTL lasting\r\n");
+            cluster.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(replies.toString().lines().toList().getLast()).startsWith(":259");
+        KnownIssue.expectedToFail("outage", () -> assertThat(replies).doesNotContain("-UNAVAILABLE"));
     }
 
     @Test
@@ -264,19 +310,94 @@ class OutageOnProbationTest {
                 .hasMessageContaining(Response.Failure.OUTAGE_IN_DOUBT.message());
     }
 
+    @Test
+    void noNodeCanGoBackWhileItHasTheLaggingTime() {
+        TestCluster upgraded = afterADayOffWithAWayBack();
+        upgraded.nodes.forEach(TestNode::start);
+
+        assertThat(upgraded.simulator.runUntil(() -> couldGoBackWhileLagging(upgraded), Duration.ofSeconds(30)))
+                .isFalse();
+        TestNode last = upgraded.nodes.getLast();
+        last.kill();
+        last.start();
+        assertThat(upgraded.simulator.runUntil(() -> couldGoBackWhileLagging(upgraded), Duration.ofSeconds(10)))
+                .isFalse();
+        assertThat(upgraded.nodes).allMatch(OutageOnProbationTest::lagsByHours);
+    }
+
+    @Test
+    void theWayBackOpensAgainWhenTheProbationEnds() {
+        TestCluster upgraded = afterADayOffWithAWayBack();
+        upgraded.nodes.forEach(TestNode::start);
+        upgraded.runFor(Duration.ofSeconds(30));
+        TestNode first = upgraded.nodes.getFirst();
+        TestNode last = upgraded.nodes.getLast();
+        last.kill();
+        upgraded.runFor(Duration.ofSeconds(5));
+
+        upgraded.result(upgraded.send(first, new Admin.AcceptClocks()));
+        upgraded.runFor(Duration.ofSeconds(1));
+        assertThat(upgraded.nodes).filteredOn(node -> !mayGoBack(node)).containsExactly(last);
+
+        last.start();
+        upgraded.runFor(Duration.ofSeconds(5));
+        assertThat(upgraded.nodes).allMatch(OutageOnProbationTest::mayGoBack);
+    }
+
+    private static boolean couldGoBackWhileLagging(TestCluster upgraded) {
+        return upgraded.nodes.stream().anyMatch(OutageOnProbationTest::lagsByHours)
+                && upgraded.nodes.stream().anyMatch(OutageOnProbationTest::mayGoBack);
+    }
+
+    private static boolean mayGoBack(TestNode node) {
+        return PreviousRelease.opens(node.disk.read(NodeDisk.Item.IDENTITY));
+    }
+
+    private static TestCluster afterADayOffWithAWayBack() {
+        TestCluster upgraded = inAnUpgrade(3);
+        TestNode last = upgraded.nodes.getLast();
+        last.kill();
+        last.release = Release.CURRENT;
+        last.start();
+        switchOffForADay(upgraded);
+        // Two wall clocks that have drifted apart would settle nothing without the third.
+        long wallNanos = last.machine.wallNanos();
+        for (TestNode node : upgraded.nodes) {
+            node.machine.setWallError(Duration.ZERO);
+            node.machine.setWallError(Duration.ofNanos(wallNanos - node.machine.wallNanos()));
+        }
+        return upgraded;
+    }
+
+    private static boolean lagsByHours(TestNode node) {
+        Ranges ranges = node.node.ranges();
+        return ranges != null
+                && ranges.timelines().standing().measured()
+                && node.machine.wallNanos() - ranges.now() > Duration.ofHours(1).toNanos();
+    }
+
     private static TestCluster afterADayOffInAnUpgrade() {
+        TestCluster mixed = inAnUpgrade(7);
+        switchOffForADay(mixed);
+        return mixed;
+    }
+
+    private static TestCluster inAnUpgrade(int size) {
         TestCluster mixed = new TestCluster(1);
-        List.of("", "", "", "", "", "", "").forEach(mixed::add);
+        Collections.nCopies(size, "").forEach(mixed::add);
         mixed.nodes.getLast().release = Release.V0_7_1;
         mixed.nodes.forEach(node -> node.machine.setTimeService(false));
         mixed.nodes.forEach(TestNode::start);
         mixed.runFor(Duration.ofSeconds(1));
         mixed.call(new Admin.Init());
         mixed.awaitServing();
+        return mixed;
+    }
+
+    private static void switchOffForADay(TestCluster mixed) {
         mixed.runFor(Duration.ofSeconds(20));
         mixed.nodes.forEach(TestNode::cutPower);
         mixed.runFor(Duration.ofDays(1));
-        return mixed;
     }
 
     private void rebootWith(Duration wallError) {

@@ -15,6 +15,8 @@ import io.stillframe.sim.Scenario;
 import io.stillframe.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OutliersTest {
@@ -22,6 +24,8 @@ class OutliersTest {
     private static final Key KEY = Key.of("k000");
 
     private TestCluster cluster;
+    private AsyncClient needy;
+    private AsyncClient bystander;
 
     /** {@code SimulationTest} runs the first four seeds, which have the other faults. */
     @Test
@@ -117,7 +121,7 @@ class OutliersTest {
         TestNode holder = cluster.place(KEY, List.of(cluster.nodes.getLast().id()));
         // Its other clients are many, so it keeps its leases.
         for (int i = 0; i < 4; i++) {
-            keepReading(cluster.newClient(holder));
+            keepReading(cluster.newClient(holder), KEY);
         }
         SimProcess ann = cluster.simulator.newMachine("ann").start();
         cluster.simulator.network().block(ann.machine(), holder.machine);
@@ -136,8 +140,72 @@ class OutliersTest {
                         refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.NOPERM));
     }
 
-    private void keepReading(AsyncClient client) {
-        client.get(KEY).thenRun(() -> cluster.simulator.after(100_000_000, () -> keepReading(client)));
+    @Test
+    void aNodeOutOfReachLeadsNothingWhileAClientThatNeededItStays() {
+        TestNode victim = outOfTheReachOfTwoClients();
+        for (int second = 0; second < 15; second++) {
+            pass(1);
+            assertGivesWay(victim);
+        }
+    }
+
+    @Test
+    void itLeadsAgainOnceThatClientHasLeftAndUntilAnotherNeedsIt() {
+        TestNode victim = outOfTheReachOfTwoClients();
+        needy.close();
+        pass(9);
+        assertGivesWay(victim);
+        pass(3);
+        assertThat(cluster.status().warnings()).isEmpty();
+        cluster.eventually("leases to return", () -> keyLedBy(victim).isPresent());
+
+        assertThat(cluster.result(bystander.get(keyLedBy(victim).orElseThrow())).isLive())
+                .isTrue();
+        pass(5);
+        assertGivesWay(victim);
+    }
+
+    /** Both keep reading, but the bystander only from another node. */
+    private TestNode outOfTheReachOfTwoClients() {
+        inThreeZones();
+        pass(30);
+        TestNode victim = cluster.nodes.getLast();
+        TestNode other = cluster.nodes.getFirst();
+        SimProcess apps = cluster.simulator.newMachine("apps").start();
+        needy = new AsyncClient(apps, apps.newLoop("needy"), ClientOptions.of(other.address));
+        bystander = new AsyncClient(apps, apps.newLoop("bystander"), ClientOptions.of(other.address));
+        keepReading(needy, keyLedBy(victim).orElseThrow());
+        keepReading(bystander, keyLedBy(other).orElseThrow());
+        pass(1);
+        cluster.simulator.network().block(apps.machine(), victim.machine);
+        cluster.simulator.network().block(victim.machine, apps.machine());
+        pass(6);
+        assertGivesWay(victim);
+        return victim;
+    }
+
+    private void assertGivesWay(TestNode victim) {
+        assertThat(zonesThatLead()).containsExactly("a", "b");
+        assertThat(cluster.status().warnings())
+                .singleElement()
+                .asString()
+                .startsWith("node " + victim.id())
+                .contains("cannot be reached by 100% of its clients");
+    }
+
+    private Optional<Key> keyLedBy(TestNode node) {
+        return IntStream.range(0, 9)
+                .mapToObj(number -> Key.of("k00" + number))
+                .filter(key -> cluster.call(new Admin.ListRanges(key))
+                                .ranges()
+                                .getFirst()
+                                .leader()
+                        == node.id())
+                .findFirst();
+    }
+
+    private void keepReading(AsyncClient client, Key key) {
+        client.get(key).thenRun(() -> cluster.simulator.after(100_000_000, () -> keepReading(client, key)));
     }
 
     private void inThreeZones() {

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.environment.Release;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
@@ -49,6 +50,16 @@ class QuickFailoverTest {
             }
         });
         assertThat(slowest).isLessThan(Duration.ofMillis(700));
+    }
+
+    @Test
+    void soDoesOneThatSendsButHearsNothing() {
+        form();
+        Duration slowest = slowestAfter(node -> cluster.nodes.stream()
+                .filter(other -> other != node)
+                .forEach(other -> network.block(other.machine, node.machine)));
+        assertThat(slowest).isLessThan(Duration.ofSeconds(3));
+        KnownIssue.expectedToFail("0.7S", () -> assertThat(slowest).isLessThan(Duration.ofMillis(700)));
     }
 
     @Test

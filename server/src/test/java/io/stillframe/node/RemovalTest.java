@@ -6,10 +6,12 @@ import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.Roster;
+import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Now;
 import io.stillframe.sim.SimDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -200,6 +202,35 @@ class RemovalTest {
         cluster.runFor(A_WHILE);
         assertThat(node.stopReason).isEqualTo("removed");
         assertThat(node.node.ranges()).isNull();
+    }
+
+    @Test
+    void aNodeThatADrainReportsAsEmptyStaysSo() {
+        TestCluster cluster = TestCluster.of(4);
+        drainTheFourth(cluster);
+        cluster.set("placement.balance", "off");
+        cluster.call(new Admin.DrainNode(4, true));
+        TestNode metaLeader = cluster.withId(cluster.status().metaLeader());
+        cluster.place(Key.EMPTY, List.of(metaLeader.id() % 3 + 1));
+        cluster.nodes.forEach(from -> cluster.nodes.stream()
+                .filter(to -> to != from)
+                .forEach(to -> cluster.simulator.network().setExtraDelay(from.machine, to.machine, 50_000_000)));
+        cluster.send(metaLeader, new Admin.MoveLease(Key.EMPTY, 4));
+        cluster.runFor(Duration.ofMillis(20));
+
+        List<Integer> reports = new ArrayList<>();
+        reports.add(cluster.result(cluster.send(metaLeader, new Admin.DrainNode(4, false)))
+                .replicas());
+        while (reports.size() < 400) {
+            cluster.runFor(Duration.ofMillis(50));
+            reports.add(cluster.result(cluster.send(metaLeader, new Admin.ListNodes()))
+                    .nodes()
+                    .getLast()
+                    .replicas());
+        }
+
+        assertThat(reports).contains(1, 0);
+        assertThat(reports.subList(reports.indexOf(0), reports.size())).containsOnly(0);
     }
 
     private static TestNode drainTheFourth(TestCluster cluster) {

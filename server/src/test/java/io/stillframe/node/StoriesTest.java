@@ -1,5 +1,6 @@
 package io.stillframe.node;
 
+import io.stillframe.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,16 @@ class StoriesTest {
     @MethodSource("stories")
     void goesAsTold(String story) throws IOException {
         new Story().play(Files.readAllLines(STORIES.resolve(story)));
+    }
+
+    @Test
+    void aRestartKeepsWhatCaughtUpOnACopyToo() throws IOException {
+        List<String> lines = Files.readAllLines(STORIES.resolve("restart-keeps-what-caught-up-after-a-reboot.txt"));
+        lines.add(lines.indexOf("power-off 2") + 1, "copy-disk 2");
+        Story story = new Story();
+        story.play(lines.subList(0, lines.size() - 1));
+
+        KnownIssue.expectedToFail("no answer", () -> story.play(List.of(lines.getLast())));
     }
 
     @Test

@@ -93,6 +93,7 @@ final class Story {
                 nodes.get(number(rest)).machine.stallDisk(time(rest).toNanos());
             case "deafen" -> each(rest, this::deafen);
             case "snapshot" -> each(rest, node -> snapshots.put(node, node.disk.snapshot()));
+            case "copy-disk" -> each(rest, node -> node.disk = node.disk.copy());
             case "roll-back" -> each(rest, node -> node.disk = snapshots.get(node));
             case "cut" ->
                 cut(rest.subList(0, rest.indexOf("from")), rest.subList(rest.indexOf("from") + 1, rest.size()));

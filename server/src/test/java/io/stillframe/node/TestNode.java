@@ -4,6 +4,7 @@ import io.stillframe.access.Guard;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Knob;
+import io.stillframe.environment.NodeMemory;
 import io.stillframe.environment.Release;
 import io.stillframe.environment.ServerNetwork;
 import io.stillframe.rpc.server.RequestWatcher;
@@ -35,6 +36,9 @@ final class TestNode implements NodeConfig.Listener {
 
     /** Times for knobs, by their names, from its next start on. */
     Map<String, Duration> knobs = Map.of();
+
+    /** Gets the node's memory before each start. */
+    Consumer<NodeMemory> limitMemory = _ -> {};
 
     List<String> join;
     Node node;
@@ -90,6 +94,7 @@ final class TestNode implements NodeConfig.Listener {
 
     void startOn(NodeDisk mounted) {
         process = machine.start();
+        limitMemory.accept(process.memory());
         guard = Guard.withoutLog();
         NodeConfig config = new NodeConfig(
                 withKnobs(network == null ? process : withNetwork(process, network.apply(process.network()))),

@@ -2,17 +2,20 @@ package io.stillframe.range;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Version;
+import io.stillframe.protocol.Write;
 import io.stillframe.range.peer.PeerMessage;
 import io.stillframe.range.state.Fences;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class FenceTest {
@@ -53,6 +56,26 @@ class FenceTest {
                 .containsExactly(new Version(Key.of("r1"), visibleAt, new byte[] {'x'}));
         assertThat(((Response.Values) cluster.ask(TestCluster.latest("r1"))).versions())
                 .containsExactly(new Version(Key.of("r1"), repeated, new byte[] {'x'}));
+    }
+
+    @Test
+    void aLeaderThatWasReplacedRefusesNothingForARestoreThatHasEnded() {
+        Key key = Key.of("r1");
+        cluster.ask(new Request.Fence(JOB, SPAN));
+        long visibleAt = ((Response.Done) cluster.ask(LOAD)).timestamp();
+        cluster.run(6_000);
+        TestNode former = cluster.leader("r1");
+        cluster.cutOff(former.id);
+        cluster.ask(new Request.Unfence(JOB, SPAN, visibleAt));
+        assertThat(cluster.holdsLease(former, "r1")).isTrue();
+
+        Write watched =
+                new Write(List.of(new Condition.UnchangedSince(key, visibleAt)), List.of(Step.delete(key)), false);
+        List<CompletableFuture<Response>> answers = List.of(
+                cluster.send(former, new Request.Get(List.of(key), visibleAt)),
+                cluster.send(former, new Request.Attempt(7, 1, 0, former.ranges.now(), 0, new long[0], watched)));
+
+        assertThat(answers.stream().map(cluster::await)).hasOnlyElementsOfType(Response.Redirect.class);
     }
 
     @Test

@@ -94,8 +94,8 @@ class ReplayTest {
         startWithSlow(node, FIRST, true);
 
         cluster.run(REPLAY.toMillis() - 1_000);
-        assertThat(node.vouchedFor).isFalse();
-        cluster.await("the end of the doubt", () -> node.vouchedFor);
+        assertThat(node.isPastDoubt()).isFalse();
+        cluster.await("the end of the doubt", node::isPastDoubt);
     }
 
     @Test
@@ -174,7 +174,7 @@ class ReplayTest {
         node.ranges.discardData(FIRST);
 
         cluster.await("a copy", () -> node.store.latest(Key.of("z")).value() != null);
-        cluster.await("the end of the doubt", () -> node.vouchedFor);
+        cluster.await("the end of the doubt", node::isPastDoubt);
     }
 
     @Test
@@ -201,7 +201,7 @@ class ReplayTest {
         cluster.heal();
 
         assertThat(cluster.get("z")).isEqualTo("new");
-        cluster.await("the end of the doubt", () -> old.vouchedFor);
+        cluster.await("the end of the doubt", old::isPastDoubt);
     }
 
     @Test

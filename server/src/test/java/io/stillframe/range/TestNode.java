@@ -6,6 +6,8 @@ import io.stillframe.protocol.Response;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.host.RangeHostConfig;
 import io.stillframe.range.host.RangeThreads;
+import io.stillframe.range.olddisk.DiskAge;
+import io.stillframe.range.olddisk.Doubts;
 import io.stillframe.range.peer.Peers;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimFolder;
@@ -41,7 +43,10 @@ final class TestNode implements RangeListener {
     Wal wal;
     RangeHost ranges;
     String staleEvidence;
+
+    /** Whether its machine would call the disk current at a restart. */
     boolean vouchedFor;
+
     LongFunction<Duration> replayDelay = _ -> Duration.ZERO;
     Function<Request, CompletableFuture<Response>> carrier = _ -> new CompletableFuture<>();
     UnaryOperator<Store> storeWrapper = UnaryOperator.identity();
@@ -61,7 +66,7 @@ final class TestNode implements RangeListener {
 
     void start(List<RangeDescriptor> founding, boolean diskInDoubt) {
         process = machine.start();
-        vouchedFor = false;
+        vouchedFor = !diskInDoubt;
         RangeThreads threads = RangeThreads.start(process);
         Loop loop = threads.loop();
         writer = process.newWorkers("writer", 1);
@@ -83,7 +88,7 @@ final class TestNode implements RangeListener {
                     store,
                     peers,
                     new TestCourier(loop, carrier),
-                    diskInDoubt,
+                    diskInDoubt ? DiskAge.UNKNOWN : DiskAge.CURRENT,
                     Long.MAX_VALUE,
                     _ -> true,
                     this));
@@ -132,6 +137,11 @@ final class TestNode implements RangeListener {
 
     @Override
     public void onMetaLease(MetaLease lease) {}
+
+    /** Whether a restart would put no replica in doubt. */
+    boolean isPastDoubt() {
+        return vouchedFor && Doubts.assumedAge(wal, DiskAge.CURRENT) == DiskAge.CURRENT;
+    }
 
     @Override
     public void onRangeChanged(long rangeId) {}

@@ -6,6 +6,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.range.host.RangeHost;
 import io.stillframe.range.host.RangeHostConfig;
 import io.stillframe.range.host.RangeThreads;
+import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.range.peer.Peers;
 import io.stillframe.storage.Store;
 import io.stillframe.storage.Stores;
@@ -56,7 +57,7 @@ final class ThreadedNode implements RangeListener, AutoCloseable {
                 store,
                 peers,
                 new TestCourier(threads.loop(), _ -> new CompletableFuture<>()),
-                false,
+                DiskAge.CURRENT,
                 Long.MAX_VALUE,
                 _ -> true,
                 this));

@@ -11,4 +11,9 @@ class OnlineSimulationTest {
         assertThat(Scenario.ONLINE.eventsOfFirst(2))
                 .contains("online restores", "writes acknowledged before the load had ended");
     }
+
+    @Test
+    void aRepairMeanwhileLosesNoWriteThatASurvivorHas() {
+        assertThat(Scenario.SALVAGE.eventsOfFirst(1)).contains("repairs before the load had ended");
+    }
 }

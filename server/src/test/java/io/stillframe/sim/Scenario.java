@@ -67,6 +67,8 @@ public enum Scenario {
     RECOVERY,
     /** Whole nodes that serve clients, feeds and continuous backup while they are restored from files that come and go. */
     ONLINE,
+    /** The same, but some files stay away, and ranges are repaired before their keys are loaded. */
+    SALVAGE,
     /** Two clusters that fail over to each other, each time beside a source that runs on. */
     REJOIN,
     /** Two clusters that switch over and back, while the command, a node or the network fails at some step. */
@@ -146,7 +148,8 @@ public enum Scenario {
             case ENDS -> new LogEndScenario(simulator).run();
             case RAFT -> new RaftScenario(simulator).run();
             case RECOVERY -> new RecoveryScenario(simulator).run();
-            case ONLINE -> new OnlineScenario(simulator).run();
+            case ONLINE -> new OnlineScenario(simulator, false).run();
+            case SALVAGE -> new OnlineScenario(simulator, true).run();
             case REJOIN -> new RejoinScenario(simulator).run();
             case SWITCHOVER -> new SwitchoverScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();

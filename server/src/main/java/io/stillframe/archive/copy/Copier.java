@@ -14,6 +14,7 @@ import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.inventory.Purpose;
 import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.inventory.Standing;
+import io.stillframe.archive.inventory.Tenure;
 import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.prune.Retention;
 import io.stillframe.protocol.Span;
@@ -96,6 +97,7 @@ public final class Copier {
             Set<String> pinned,
             String clusterId,
             Set<String> predecessors,
+            List<Tenure> spared,
             List<String> problems) {}
 
     private final Archive source;
@@ -178,7 +180,8 @@ public final class Copier {
             deleteSome(
                     retention
                             .of(reading.clusterId(), reading.plan().newest(), ago)
-                            .after(reading.predecessors()),
+                            .after(reading.predecessors())
+                            .sparing(reading.spared()),
                     bytes,
                     announce);
         } else {
@@ -250,10 +253,19 @@ public final class Copier {
             }
         }
         unfit.keySet().removeAll(heldIds);
-        Map<String, Long> forks = retention.keepNanos() == 0 ? Map.of() : new Descent(from, owner.cluster()).forks();
-        Set<String> predecessors = copy.deletions()
-                .withoutDroppedWrites(source.deletions().withoutDroppedWrites(forks, from), to)
-                .keySet();
+        Set<String> predecessors = new HashSet<>();
+        List<Tenure> spared = new ArrayList<>();
+        List<Tenure> tenures = retention.keepNanos() == 0
+                ? List.of()
+                : new Descent(from, owner.cluster()).endedTenures().toList();
+        for (Tenure ended : tenures) {
+            if (source.deletions().hasDroppedWrites(ended, from)
+                    || copy.deletions().hasDroppedWrites(ended, to)) {
+                spared.add(ended);
+            } else if (!ended.clusterId().equals(owner.cluster())) {
+                predecessors.add(ended.clusterId());
+            }
+        }
         long sourceAsOf = MissingBackups.newestIn(from.fitFor(COPYING));
         MissingBackups plan = new MissingBackups(
                 offered,
@@ -261,7 +273,8 @@ public final class Copier {
                 pinned,
                 retention
                         .of(owner.cluster(), Math.max(sourceAsOf, to.contents().newestAsOf(owner.cluster())), ago)
-                        .after(predecessors),
+                        .after(predecessors)
+                        .sparing(spared),
                 full -> !(listedThere.contains(full.id()) ? from : to).has(full, Standing.UNPROVED));
         Set<String> wanted = plan.wanted().stream().map(BackupSummary::id).collect(Collectors.toSet());
         transfers.keySet().retainAll(wanted);
@@ -272,6 +285,7 @@ public final class Copier {
                 pinned,
                 owner.cluster(),
                 predecessors,
+                spared,
                 unfit.entrySet().stream()
                         .map(why -> notCopied(why.getKey(), why.getValue()))
                         .toList());

@@ -4,10 +4,12 @@ import io.stillframe.archive.format.Configuration;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branches;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a cluster's history comes from those of a collection's other clusters, by the ledgers in their newest backups. */
@@ -26,15 +28,26 @@ public final class Descent {
         ancestry = ledger(clusterId, configuration).ancestry();
     }
 
-    /** The other clusters that this history comes from, each with its time at which this history last left it. */
-    public Map<String, Long> forks() {
-        Map<String, Long> forks = new TreeMap<>();
-        for (int index = 1; index < ancestry.size(); index++) {
-            forks.putIfAbsent(
-                    ancestry.get(index).cluster(), ancestry.get(index - 1).forkedAt());
+    /** Those that this history has passed through, newest first. The first is the cluster's present one. */
+    public List<Tenure> tenures() {
+        List<Tenure> tenures = new ArrayList<>();
+        Map<String, Long> nextBirths = new HashMap<>();
+        long leftAt = Tenure.NEVER;
+        for (Branch branch : ancestry) {
+            boolean isOldest = branch.equals(ancestry.getLast());
+            if (isOldest || branch.cause() == Branch.Cause.RESTORE) {
+                long from = isOldest ? 0 : branch.openedAt();
+                tenures.add(new Tenure(
+                        branch.cluster(), from, leftAt, nextBirths.getOrDefault(branch.cluster(), Tenure.NEVER)));
+                nextBirths.put(branch.cluster(), from);
+                leftAt = branch.forkedAt();
+            }
         }
-        forks.remove(clusterId);
-        return forks;
+        return tenures;
+    }
+
+    public Stream<Tenure> endedTenures() {
+        return tenures().stream().skip(1);
     }
 
     /**

@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -220,8 +221,12 @@ public final class View {
 
     /** Null if it has saved none, or the keys do not open that backup. */
     public @Nullable Configuration newestConfigurationOf(String clusterId) {
+        return newestConfigurationAmong(backup -> backup.clusterId().equals(clusterId));
+    }
+
+    public @Nullable Configuration newestConfigurationAmong(Predicate<BackupSummary> chosen) {
         return contents.backups().reversed().stream()
-                .filter(backup -> backup.clusterId().equals(clusterId) && backup.hasConfiguration())
+                .filter(chosen.and(BackupSummary::hasConfiguration))
                 .findFirst()
                 .filter(keys::opens)
                 .map(backup -> Configuration.in(inventory.manifests().open(backup), keys.keyOf(backup)))

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The backups that pruning leaves however old they are: the fulls of the {@link Tiers}, the pinned ones with their chains, and the chains that fulls borrow. */
+/** The backups that pruning leaves however old they are: the fulls of the {@link Tiers}, the pinned ones with their chains, those of spared tenures, and the chains that fulls borrow. */
 public final class KeptBackups {
     /**
      * A kept full.
@@ -48,6 +48,9 @@ public final class KeptBackups {
             keep(tier, fulls, retention, isSound, isSound.and(isUsable));
         }
         ids.addAll(pinned);
+        retention
+                .spared()
+                .forEach(tenure -> listed.stream().filter(tenure::made).forEach(backup -> ids.add(backup.id())));
         List<BackupSummary> chained = listed.stream()
                 .filter(backup -> backup.borrows() || (pinned.contains(backup.id()) && !backup.startsChain()))
                 .toList();

@@ -143,7 +143,28 @@ public record Pruner(
                 .flatMap(base -> delayed(leftBefore.apply(base), base, retention, isUsable))
                 .or(() -> newestFullBy(retention.keepFrom(), ofCluster)
                         .map(leftBefore)
-                        .flatMap(this::locked));
+                        .flatMap(this::locked))
+                .or(() -> newestFullBy(before, ofCluster).flatMap(base -> spared(base, view, retention, isUsable)));
+    }
+
+    /** The cluster's own, from an earlier turn as the source. An operator who lowers the retention expects them to go. */
+    private Optional<Surplus> spared(
+            BackupSummary base, View view, Retention retention, Predicate<BackupSummary> isUsable) {
+        List<BackupSummary> aged = view.contents().backups().stream()
+                .filter(backup -> backup.clusterId().equals(retention.clusterId()) && backup.asOf() < base.asOf())
+                .filter(backup -> retention.spared().stream().anyMatch(tenure -> tenure.made(backup)))
+                .toList();
+        if (aged.isEmpty()) {
+            return Optional.empty();
+        }
+        KeptBackups keptAnyway = keptIn(view, retention.sparing(List.of()), isUsable);
+        return aged.stream()
+                .filter(backup -> !keptAnyway.has(backup.id()))
+                .findFirst()
+                .map(oldest -> new Surplus(
+                        oldest.asOf(),
+                        "they are from before a failover or switchover, and have writes that were dropped then or had a"
+                                + " longer retention. Pin them, or remove them with `backup delete`"));
     }
 
     private static Optional<BackupSummary> newestFullBy(long time, List<BackupSummary> oldestFirst) {

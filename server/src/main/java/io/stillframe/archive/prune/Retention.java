@@ -1,5 +1,6 @@
 package io.stillframe.archive.prune;
 
+import io.stillframe.archive.inventory.Tenure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param tiers the older fulls that stay
  * @param ago gives the time that is surely so long ago, even if clocks have jumped
  * @param predecessors the former owners whose backups age with this cluster's, since they are its past
+ * @param spared the ended tenures whose backups stay, even if their clusters are among those
  */
 public record Retention(
         String clusterId,
@@ -26,7 +28,8 @@ public record Retention(
         @Nullable String beingProved,
         Tiers tiers,
         ToLongFunction<Duration> ago,
-        Set<String> predecessors) {
+        Set<String> predecessors,
+        List<Tenure> spared) {
     public Retention(
             String clusterId,
             long keepFrom,
@@ -35,7 +38,7 @@ public record Retention(
             @Nullable String beingProved,
             Tiers tiers,
             ToLongFunction<Duration> ago) {
-        this(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, Set.of());
+        this(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, Set.of(), List.of());
     }
 
     public Retention(String clusterId, long keepFrom, Set<String> inUse, long now) {
@@ -43,7 +46,11 @@ public record Retention(
     }
 
     public Retention after(Set<String> formerOwners) {
-        return new Retention(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, formerOwners);
+        return new Retention(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, formerOwners, spared);
+    }
+
+    public Retention sparing(List<Tenure> tenures) {
+        return new Retention(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, predecessors, tenures);
     }
 
     /** Whose backups it applies to, its own cluster first. */

@@ -41,7 +41,14 @@ public final class RejoinCalls {
             long from,
             long until,
             @Nullable Older older,
-            List<Span> parts) {}
+            List<Span> parts) {
+
+        /** Without the fork's state, a key that was deleted before {@code from} leaves no trace once the successor has written it. */
+        public boolean mayLackDeletes() {
+            return older != null
+                    && (older.reference() == null || older.reference().inheritedThrough() != Reference.OF_THE_FORK);
+        }
+    }
 
     /** The writes in {@code (forkedAt, at]}, of which only each key's last is left. */
     public record Older(

@@ -86,6 +86,9 @@ public final class ContinuousBackup implements AutoCloseable {
         void onTrouble();
     }
 
+    /** A fold that has been read back, and until when the rounds that it replaces stay. */
+    private record Spared(long fold, long untilNanos) {}
+
     /** The rounds of one width, which run one at a time. */
     private final class Level {
         private final int number;
@@ -197,6 +200,7 @@ public final class ContinuousBackup implements AutoCloseable {
     private boolean deleting;
     private @Nullable String deletingTrouble;
     private long deletedAtFold;
+    private @Nullable Spared spared;
 
     /** The serials must rise over the whole term. */
     public ContinuousBackup(
@@ -260,6 +264,8 @@ public final class ContinuousBackup implements AutoCloseable {
         }
         if (!deleting && reach.folded() != deletedAtFold) {
             deleteFolded(reach.folded());
+        } else if (!deleting && spared != null && nowNanos() - spared.untilNanos() >= 0) {
+            deleteSpared(spared.fold());
         }
     }
 
@@ -322,16 +328,23 @@ public final class ContinuousBackup implements AutoCloseable {
         });
     }
 
-    /** What the newest fold replaced stays until the next one, for those who are reading it. */
+    /** What the newest fold replaced stays for those who are reading it: until the next fold, or until that is due. */
     private void deleteFolded(long folded) {
         deleting = true;
         deletedAtFold = folded;
+        spared = null;
+        Spared newest = new Spared(folded, nowNanos() + foldNanos);
         String clusterId = term.cluster().clusterId();
         Evidence evidence = readBacks.evidence();
         CompletableFuture<Void> deleted = deleteOn(evidence, folded)
                 .thenCompose(_ -> readBacks.supply(location(), evidence))
-                .thenCompose(
-                        more -> more && !closed ? deleteOn(readBacks.evidence(), folded) : CompletableFuture.allOf());
+                .thenCompose(more -> {
+                    if (!more || closed) {
+                        return CompletableFuture.allOf();
+                    }
+                    spared = nowNanos() - newest.untilNanos() < 0 ? newest : null;
+                    return deleteOn(readBacks.evidence(), spared == null ? folded : folded - 1);
+                });
         // Gaps are looked for even with a key that may not delete.
         deleted.exceptionally(_ -> null)
                 .thenCompose(_ -> closed
@@ -350,6 +363,15 @@ public final class ContinuousBackup implements AutoCloseable {
                 });
     }
 
+    private void deleteSpared(long fold) {
+        deleting = true;
+        spared = null;
+        deleteOn(readBacks.evidence(), fold).whenComplete((_, failure) -> {
+            deleting = false;
+            deletingTrouble = noted(deletingTrouble, failure);
+        });
+    }
+
     private void lookForDamage(long folded) {
         lookedAt = folded;
         String clusterId = term.cluster().clusterId();
@@ -362,9 +384,9 @@ public final class ContinuousBackup implements AutoCloseable {
                 });
     }
 
-    private CompletableFuture<Void> deleteOn(Evidence evidence, long folded) {
+    private CompletableFuture<Void> deleteOn(Evidence evidence, long endedBy) {
         String clusterId = term.cluster().clusterId();
-        return collection.run(archive -> archive.deletions().deleteFoldedRounds(clusterId, folded - 1, evidence));
+        return collection.run(archive -> archive.deletions().deleteFoldedRounds(clusterId, endedBy, evidence));
     }
 
     private @Nullable String noted(@Nullable String earlier, @Nullable Throwable failure) {

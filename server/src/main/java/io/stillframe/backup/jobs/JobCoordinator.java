@@ -33,6 +33,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Changes;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Invariants;
@@ -242,6 +243,12 @@ public final class JobCoordinator {
 
     void save(Job job) {
         save(job, term.leader().changes());
+    }
+
+    /** Takes the job back to its work, which then includes the spans. */
+    void redo(Job job, List<Span> spans) {
+        store.deleteCheckpointsIn(job.id(), spans);
+        save(job.backAtWork());
     }
 
     void giveUp(Job job, JobState state, @Nullable String error) {

@@ -78,7 +78,7 @@ public record JobsInRepair(JobCoordinator coordinator) {
                 .toList();
     }
 
-    /** A restore's checkpoints may count on rows that are lost. Beside an online one, a new range gets all its rows from backups. */
+    /** A restore's checkpoints may count on rows that are lost. An online one can {@link #loadAgain}. */
     public void requireNoRestoreOf(List<Span> lost) {
         restoresOf(lost)
                 .filter(job -> job.phase().isSteerable() && !job.isIrrevocable())
@@ -89,6 +89,20 @@ public record JobsInRepair(JobCoordinator coordinator) {
                             "job %d is restoring some of the lost keys. Run `stillframe job cancel %d` first, and restore again after the repair"
                                     .formatted(job.id(), job.id()));
                 });
+    }
+
+    /** The time of an online restore's rows, or 0 without one. */
+    public long birth() {
+        return online().map(job -> job.restore().visibleAt().orElseThrow()).orElse(0L);
+    }
+
+    /** Has the online restore go through the spans again, even if it has ended. Only the lost nodes may have got its rows. */
+    public void loadAgain(List<Span> spans) {
+        online().filter(Job::isServing).ifPresent(job -> coordinator.redo(job, spans));
+    }
+
+    private Optional<Job> online() {
+        return coordinator.all().stream().filter(Job::isIrrevocable).findFirst();
     }
 
     /** The restores in the spans that write no more rows. */

@@ -118,7 +118,9 @@ public final class RefoundedJobs {
                 fences.stream().filter(fence -> !fence.stands()).min(Comparator.comparingLong(FenceSeen::liftedAt));
         if (plan == null
                 || job.phase() == Phase.FENCING
-                || (lifted.isPresent() && job.order().mode().follows())) {
+                || (lifted.isPresent()
+                        && !FenceToken.undoes(lifted.get().token())
+                        && job.order().mode().follows())) {
             // It lacks its baseline, or the time that a standby had reached.
             forgotten.addAll(fences);
             put(rowOf(job.id()), lostTrackOf(job, now));

@@ -65,7 +65,7 @@ public record Fence(Function<Request, CompletableFuture<Response>> sender, long 
         return scan(new Request.Scan(span, asOf, 1, token, true));
     }
 
-    CompletableFuture<Response.Rows> scan(Span span, long asOf, int limit) {
+    public CompletableFuture<Response.Rows> scan(Span span, long asOf, int limit) {
         return scan(new Request.Scan(span, asOf, limit, token));
     }
 

@@ -54,10 +54,18 @@ final class BorrowedFulls {
     }
 
     /** In a collection that has been claimed, for a schedule whose newest backup is of that time. It fails only for an outage. */
-    CompletableFuture<Outcome> borrow(Location location, long lastSuccess) {
+    CompletableFuture<Outcome> borrow(Location location, long lastSuccess, boolean takesOver) {
         Borrowing borrowing = Borrowing.prepare(term, coordinator.ledger(), coordinator.configuration())
                 .orElse(null);
-        if (borrowing == null || lastSuccess >= borrowing.birth().at()) {
+        if (borrowing == null) {
+            // Without a take-over, nobody expects a loan.
+            return completedFuture(Borrowing.birthOf(term)
+                    .filter(_ -> takesOver)
+                    .flatMap(birth -> Borrowing.obstacle(term, coordinator.ledger(), birth))
+                    .map(why -> new Outcome(null, why))
+                    .orElse(Outcome.NONE));
+        }
+        if (lastSuccess >= borrowing.birth().at()) {
             return completedFuture(Outcome.NONE);
         }
         return Futures.withTimeout(
@@ -109,9 +117,11 @@ final class BorrowedFulls {
         loans.compute(schedule.id(), (_, _) -> loan.orElse(null));
     }
 
+    /** A former source may still have the loan of an earlier take-over, on which none of its new writes can rest. */
     ScheduleCalls.@Nullable Borrowed describe(Schedule schedule) {
         BorrowedId loan = loans.get(schedule.id());
-        return loan == null ? null : new ScheduleCalls.Borrowed(loan.lender(), loan.asOf());
+        long bornAt = Borrowing.birthOf(term).map(Birth::at).orElse(0L);
+        return loan == null || loan.bornAt() < bornAt ? null : new ScheduleCalls.Borrowed(loan.lender(), loan.asOf());
     }
 
     Optional<String> warning(Schedule schedule) {

@@ -136,7 +136,7 @@ final class Pruning {
     }
 
     /** One pass at a time for each schedule, so that a hung destination takes one worker and holds up no other. */
-    void runIfDue(Schedule schedule) {
+    void runIfDue(Schedule schedule, long drillFrom) {
         if (running.containsKey(schedule.id())
                 || coordinator.unfinished().stream().anyMatch(job -> mayNeedAnyBackup(job, schedule))
                 || !requested.remove(schedule.id())) {
@@ -174,14 +174,15 @@ final class Pruning {
             Optional<Surplus> surplus = Optional.empty();
             DestinationCheck.requireCollection(archive, schedule.location());
             if (prunes) {
-                long keepFrom = keepFrom(Math.min(keepAsked, roundsFrom), jobs, archive);
+                long keepFrom = keepFrom(Math.min(keepAsked, Math.min(roundsFrom, drillFrom)), jobs, archive);
                 Retention retention = new Retention(
                                 clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved, tiers, ages::ago)
                         .after(
                                 inherited
                                         ? archive.deletions()
                                                 .predecessorsOf(clusterId, saved -> keepsAsMuch(schedule, saved))
-                                        : Set.of());
+                                        : Set.of())
+                        .sparing(archive.deletions().sparedTenuresOf(clusterId, saved -> keepsAsMuch(schedule, saved)));
                 prune(schedule, archive, retention, evidence, calledOff);
                 surplus = archive.deletions()
                         .surplus(retention, keepAsked - Math.max(SURPLUS_GRACE.toNanos(), schedule.keepNanos() / 4));

@@ -93,8 +93,8 @@ final class ScheduleDesk {
         return requireNoRival(call, location)
                 .thenCompose(_ -> claim(location, call.takeOver(), call.force()))
                 .thenCompose(claimed -> beginCopy(claimed, call.options()).thenApply(_ -> claimed))
-                .thenCompose(
-                        claimed -> borrowed.borrow(claimed, 0).thenApply(loan -> add(call, askedAt, claimed, loan)));
+                .thenCompose(claimed -> borrowed.borrow(claimed, 0, call.takeOver())
+                        .thenApply(loan -> add(call, askedAt, claimed, loan)));
     }
 
     private ScheduleInfo add(AddSchedule call, long askedAt, Location claimed, BorrowedFulls.Outcome loan) {
@@ -283,14 +283,20 @@ final class ScheduleDesk {
                             throw alreadyScheduled(other);
                         }
                     }
-                    return borrowed.borrow(claimed, schedule.lastSuccess()).thenApply(loan -> {
-                        Changes changes = store.noteReplaced(
-                                store.confirm(schedule.id(), term.leader().changes()));
-                        borrowed.put(find(schedule.id()).withPaused(false).withLocation(claimed), loan, changes)
-                                .commit();
-                        store.doubt(schedule.id());
-                        return view.describe(find(schedule.id()));
-                    });
+                    return borrowed.borrow(claimed, schedule.lastSuccess(), takeOver)
+                            .thenApply(loan -> {
+                                Changes changes = store.noteReplaced(store.confirm(
+                                        schedule.id(), term.leader().changes()));
+                                borrowed.put(
+                                                find(schedule.id())
+                                                        .withPaused(false)
+                                                        .withLocation(claimed),
+                                                loan,
+                                                changes)
+                                        .commit();
+                                store.doubt(schedule.id());
+                                return view.describe(find(schedule.id()));
+                            });
                 });
     }
 

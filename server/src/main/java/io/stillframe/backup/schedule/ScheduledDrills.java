@@ -57,6 +57,7 @@ final class ScheduledDrills {
     private final ContinuousSchedules continuous;
     private final MetaTable<Row> rows;
     private @Nullable LeaderDrillHost running;
+    private long runningFrom;
 
     ScheduledDrills(
             Term term, JobCoordinator coordinator, ScheduleStore store, Crews crews, ContinuousSchedules continuous) {
@@ -117,6 +118,11 @@ final class ScheduledDrills {
                 isDue(schedule) ? Duration.ofNanos(term.time() - row.dueAt()).toSeconds() : 0,
                 row.endedAt(),
                 row.last());
+    }
+
+    /** The oldest moment that its running drill may have chosen. That has no hold in the collection until its restore begins. */
+    long neededFrom(Schedule schedule) {
+        return isRunning(schedule) ? runningFrom : Long.MAX_VALUE;
     }
 
     /** Each follows the schedule's name. */
@@ -185,11 +191,12 @@ final class ScheduledDrills {
         LeaderDrillHost host = new LeaderDrillHost(term, coordinator, crew, schedule.id());
         Drill drill = new Drill(host, failed != null && (onWorker || Trial.fitsANode(failed.bytes())) ? failed : null);
         running = host;
+        runningFrom = continuous.lastSuccess(schedule);
         Futures.withTimeout(
                         term.cluster().loop(),
                         drill.run(
                                 null,
-                                continuous.lastSuccess(schedule),
+                                runningFrom,
                                 sampleBytes(schedule.policy(), onWorker),
                                 term.random().nextLong()),
                         RUN_MAX,

@@ -43,6 +43,7 @@ public final class Scheduler {
     private final Surveys surveys;
     private final BorrowedFulls borrowed;
     private final MergingSchedules merging;
+    private final ScheduledDrills drills;
 
     /** The schedules whose next runs this term has checked. */
     private final Set<Long> retimed = new HashSet<>();
@@ -58,6 +59,7 @@ public final class Scheduler {
         this.surveys = new Surveys(term, coordinator, store, held, continuous, borrowed);
         this.pruning = new Pruning(term, coordinator, store, crews);
         this.merging = new MergingSchedules(term, coordinator, store, crews, merger, pruning, continuous);
+        this.drills = new ScheduledDrills(term, coordinator, store, crews, continuous);
     }
 
     /** Runs the jobs and the schedules, and answers the calls about them, until the term ends. */
@@ -68,12 +70,11 @@ public final class Scheduler {
         JobCoordinator coordinator = JobCoordinator.start(term, store, merger);
         Scheduler scheduler = new Scheduler(term, coordinator, store, crews, merger);
         Lapses lapses = new Lapses(term, coordinator, store, scheduler.continuous);
-        ScheduledDrills drills = new ScheduledDrills(term, coordinator, store, crews, scheduler.continuous);
         Copies copies = new Copies(term, store, scheduler.continuous);
         ScheduleView view = new ScheduleView(
                 lapses,
                 copies,
-                drills,
+                scheduler.drills,
                 coordinator,
                 scheduler.store,
                 scheduler.pruning,
@@ -96,7 +97,7 @@ public final class Scheduler {
                 ROUND_TICK,
                 () -> crews.advance(id -> scheduler.merging.jobOf(id).isPresent()));
         term.repeatWithTime(TICK, scheduler.merging::advanceAll);
-        term.repeatWithTime(TICK, drills::advance);
+        term.repeatWithTime(TICK, scheduler.drills::advance);
         term.leader().reportBackupLag(view::lagSeconds);
         term.leader().reportUnprovedAge(view::unprovedSeconds);
         term.leader().addWarnings(ticking::warnings);
@@ -132,7 +133,7 @@ public final class Scheduler {
         }
         merging.advance(current(schedule));
         surveys.runIfDue(current(schedule));
-        pruning.runIfDue(current(schedule));
+        pruning.runIfDue(current(schedule), drills.neededFrom(schedule));
     }
 
     private Schedule current(Schedule earlier) {
@@ -153,7 +154,10 @@ public final class Scheduler {
     private void startIfDue(Schedule schedule, JobKind kind) {
         long now = term.time();
         Series series = schedule.series(kind);
-        if (series != null && series.next() <= now && !schedule.paused()) {
+        // A full from after a switchover's last write would pass for the backup of that write, whose moment it lacks.
+        boolean waits =
+                kind == JobKind.FULL && coordinator.ledger().clusterFence().isOfSwitchover();
+        if (series != null && series.next() <= now && !schedule.paused() && !waits) {
             start(schedule.with(kind, series.after(now)), kind, series.next());
         }
     }

@@ -1,10 +1,14 @@
 package io.stillframe.backup.tasks;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.MergeSlice;
 import io.stillframe.backup.drill.Trials;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +36,7 @@ public final class BackupWorker {
 
     // Guarded by this.
     private final SequencedMap<Long, Task> waiting = new LinkedHashMap<>();
-    private final Set<Long> running = new HashSet<>();
+    private final Map<Long, Task> running = new HashMap<>();
     private final Map<Long, Answer> answers = new TreeMap<>();
     private Set<Long> wanted = Set.of();
     private long steps;
@@ -92,7 +96,7 @@ public final class BackupWorker {
                 .filter(order -> !answers.containsKey(order.attempt()))
                 .toList();
         open.stream()
-                .filter(order -> !running.contains(order.attempt()))
+                .filter(order -> !running.containsKey(order.attempt()))
                 .forEach(order -> waiting.putIfAbsent(order.attempt(), order.task()));
         Mailboxes.Report report = new Mailboxes.Report(
                 ++beat,
@@ -105,13 +109,24 @@ public final class BackupWorker {
         return report;
     }
 
+    /** The work that has the fewest threads goes first, or a fold's short reading would wait behind a merge's many slices. */
     private synchronized void startWaiting() {
         while (running.size() < threads && !waiting.isEmpty()) {
-            Map.Entry<Long, Task> next = waiting.pollFirstEntry();
-            running.add(next.getKey());
-            Performer.Run run = performer.start(next.getValue(), random.nextLong());
-            executor.execute(() -> step(next.getKey(), next.getValue(), run));
+            Map<Object, Long> threadsOf = running.values().stream()
+                    .collect(Collectors.groupingBy(BackupWorker::workOf, Collectors.counting()));
+            long attempt = Collections.min(
+                            waiting.entrySet(),
+                            Comparator.comparing(order -> threadsOf.getOrDefault(workOf(order.getValue()), 0L)))
+                    .getKey();
+            Task task = requireNonNull(waiting.remove(attempt));
+            running.put(attempt, task);
+            Performer.Run run = performer.start(task, random.nextLong());
+            executor.execute(() -> step(attempt, task, run));
         }
+    }
+
+    private static Object workOf(Task task) {
+        return task instanceof Task.ReadBack read ? read.backupId() : task.getClass();
     }
 
     private void step(long attempt, Task task, Performer.Run run) {

@@ -71,12 +71,14 @@ public final class Crew {
             return List.of();
         }
         List<TaskRunner> live = workers == null ? List.of() : workers.runners();
-        return !live.isEmpty()
-                ? live
-                : term.leader().nodes().stream()
-                        .filter(NodeStatus::live)
-                        .<TaskRunner>map(node -> new NodeHand(term, node.id(), location))
-                        .toList();
+        return !live.isEmpty() ? live : liveNodes();
+    }
+
+    List<TaskRunner> liveNodes() {
+        return term.leader().nodes().stream()
+                .filter(NodeStatus::live)
+                .<TaskRunner>map(node -> new NodeHand(term, node.id(), location))
+                .toList();
     }
 
     Term term() {

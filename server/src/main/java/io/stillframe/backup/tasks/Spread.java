@@ -80,13 +80,26 @@ public final class Spread {
         } else if (trouble != null && ++failedTicks > FAILED_TICKS_MAX && given.isEmpty()) {
             finished.completeExceptionally(new StillframeException(ErrorCode.UNAVAILABLE, trouble));
         } else {
-            // Those that have died, or are nodes while there is a worker again.
-            Set<String> present = crew.runners().stream().map(TaskRunner::name).collect(Collectors.toSet());
-            List.copyOf(given.values()).stream()
-                    .filter(task -> !present.contains(task.runner()))
-                    .forEach(task -> task.answer().cancel(false));
+            takeBack();
             handOut(_ -> true);
         }
+    }
+
+    /** From those that have died, and from nodes while there is a worker again. A drill stays, since it would begin anew. */
+    private void takeBack() {
+        Set<String> present = namesOf(crew.runners());
+        new TreeMap<>(given).forEach((index, task) -> {
+            boolean stays = present.contains(task.runner())
+                    || (tasks.get(index) instanceof Task.Restore
+                            && namesOf(crew.liveNodes()).contains(task.runner()));
+            if (!stays) {
+                task.answer().cancel(false);
+            }
+        });
+    }
+
+    private static Set<String> namesOf(List<TaskRunner> runners) {
+        return runners.stream().map(TaskRunner::name).collect(Collectors.toSet());
     }
 
     /** In a random order, so that few tasks are spread too, and nobody who fails is always the first. */

@@ -120,7 +120,10 @@ public final class TaskHost implements AutoCloseable {
     private final Function<Location, Trials> trials;
     private final RandomGenerator random;
     private final Flow checking;
-    private final MemoryBudget checkingMemory;
+    private final MemoryBudget comparingMemory;
+    /** Its own, since on a small heap one comparison fills that share, and folded rounds would wait for a whole proof. */
+    private final MemoryBudget readingMemory;
+
     private final MemoryBudget mergingMemory;
     /** Its own, so that a copy which hangs stops no merge and no pruning. */
     private final MemoryBudget copyingMemory;
@@ -143,7 +146,8 @@ public final class TaskHost implements AutoCloseable {
         this.random = random;
         checking = governor.newFlow(Urgency.AUDIT);
         long share = (long) (ofRestores.limitBytes() * SHARE_OF_MEMORY);
-        checkingMemory = ofRestores.branch("reading back", share);
+        comparingMemory = ofRestores.branch("comparing", share);
+        readingMemory = ofRestores.branch("reading back", share / 2);
         mergingMemory = ofRestores.branch("merging", share);
         copyingMemory = ofRestores.branch("copying", share);
         sweeping = archives.loop().repeat(TURN, this::sweep);
@@ -196,10 +200,13 @@ public final class TaskHost implements AutoCloseable {
     private @Nullable Reservation reserveFor(Task task) {
         return switch (task) {
             case Task.ReadBack read ->
-                checkingMemory.tryReserve(MergeId.isMerged(read.backupId()) ? BYTES_TO_READ_CHAIN : BYTES_TO_READ_BACK);
+                MergeId.isMerged(read.backupId())
+                        ? comparingMemory.tryReserve(BYTES_TO_READ_CHAIN)
+                        : readingMemory.tryReserve(BYTES_TO_READ_BACK);
             case Task.Copy _ -> copyingMemory.tryReserve(BYTES_TO_READ_CHAIN);
-            case Task.Restore _ -> checkingMemory.tryReserve(BYTES_TO_READ_BACK);
-            case Task.Compare _ -> checkingMemory.tryReserve(BYTES_TO_READ_CHAIN);
+            // It runs in a process of its own.
+            case Task.Restore _ -> readingMemory.tryReserve(0);
+            case Task.Compare _ -> comparingMemory.tryReserve(BYTES_TO_READ_CHAIN);
             case Task.PlanMerge _, Task.MergeSlice _, Task.CompleteMerge _ ->
                 mergingMemory.tryReserve(BYTES_TO_READ_CHAIN + MergeSlice.FILE_BYTES);
         };

@@ -93,10 +93,11 @@ public final class Leader {
         fitness = new Fitness(cluster, catalog.survey, members, clock);
         repeat(Fitness.REVIEW_PERIOD, fitness::review);
         repeat(Fitness.REVIEW_PERIOD, () -> members.noteDeaths(settings.get(Setting.DEAD_AFTER)));
+        AskedReplicas asked = new AskedReplicas(loop, catalog.directory());
         Operations operations =
-                new Operations(cluster, catalog, members, fitness, () -> !ended.isDone(), this::isLeading);
+                new Operations(cluster, catalog, members, fitness, asked, () -> !ended.isDone(), this::isLeading);
         Placer placer = new Placer(loop, catalog, members, fitness, operations, this::settings, this::isLeading);
-        nodeCommands = new NodeCommands(catalog.directory(), members, fitness, this::settings);
+        nodeCommands = new NodeCommands(catalog.directory(), members, fitness, asked, this::settings);
         rangeCommands = new RangeCommands(loop, catalog.directory(), members, operations, placer);
         repeat(Placer.IDLE_PAUSE, placer::tick);
         repeat(Fitness.REVIEW_PERIOD, () -> growRanges(cluster));

@@ -24,13 +24,16 @@ final class NodeCommands {
     private final Directory directory;
     private final Members members;
     private final Fitness fitness;
+    private final AskedReplicas asked;
     private final Supplier<Settings> settings;
 
     /** How many ranges are short of voters that count, and how many of those have no majority or are yet to be heard of. */
     record Shortfall(int underReplicated, int unavailable, int unknown) {}
 
-    NodeCommands(Directory directory, Members members, Fitness fitness, Supplier<Settings> settings) {
+    NodeCommands(
+            Directory directory, Members members, Fitness fitness, AskedReplicas asked, Supplier<Settings> settings) {
         this.fitness = fitness;
+        this.asked = asked;
         this.directory = directory;
         this.members = members;
         this.settings = settings;
@@ -285,7 +288,9 @@ final class NodeCommands {
                 member.zone(),
                 members.isLive(id),
                 member.state(),
-                directory.holdings(id).rangeIds().size(),
+                member.state() == NodeStatus.State.DRAINING
+                        ? asked.heldOrComing(id)
+                        : directory.holdings(id).rangeIds().size(),
                 directory.holdings(id).leases(),
                 figures.requestsPerSecond(),
                 figures.writeP99Micros(),

@@ -1,6 +1,7 @@
 package io.stillframe.meta.leader;
 
 import io.stillframe.meta.Cluster;
+import io.stillframe.meta.NodeStatus;
 import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.Directory;
 import io.stillframe.meta.placement.DirectoryEntry;
@@ -47,6 +48,7 @@ final class Operations {
     private final Directory directory;
     private final Members members;
     private final Fitness fitness;
+    private final AskedReplicas asked;
     private final BooleanSupplier leading;
 
     /** Unlike {@link #leading}, it is false from the moment that a long pause ends. */
@@ -59,9 +61,11 @@ final class Operations {
             DirectoryStore catalog,
             Members members,
             Fitness fitness,
+            AskedReplicas asked,
             BooleanSupplier leading,
             BooleanSupplier holdsLease) {
         this.fitness = fitness;
+        this.asked = asked;
         this.cluster = cluster;
         this.catalog = catalog;
         this.directory = catalog.directory();
@@ -226,8 +230,12 @@ final class Operations {
         } else if (state.voters().size() > votersMin) {
             next = shed(state, surplus, target, votersMin);
         } else if (!missing.isEmpty()) {
-            next = new RangeChange.AddReplica(
-                    Collections.min(missing, Comparator.comparingLong(node -> members.inZoneOf(node, state.voters()))));
+            int newcomer =
+                    Collections.min(missing, Comparator.comparingLong(node -> members.inZoneOf(node, state.voters())));
+            if (members.get(newcomer).state() == NodeStatus.State.DRAINING && asked.heldOrComing(newcomer) == 0) {
+                return Futures.failed(ErrorCode.ERR, "range " + rangeId + " was moving to a node that is now drained");
+            }
+            next = new RangeChange.AddReplica(newcomer);
         } else {
             return done();
         }
@@ -262,9 +270,15 @@ final class Operations {
         if (state.leader() == RangeDescriptor.NO_NODE || !holdsLease.getAsBoolean()) {
             return notYet("range " + state.id() + " has no leader; see `stillframe status`");
         }
+        if (change instanceof RangeChange.AddReplica(int node)) {
+            asked.onAsked(state.id(), node);
+        }
         return cluster.call(state.leader(), new Internal.ChangeRange(state.id(), change), STEP_TIMEOUT)
                 .thenCompose(changed -> {
                     catalog.offer(changed.routes());
+                    if (change instanceof RangeChange.AddReplica(int node)) {
+                        asked.onAnswered(state.id(), node);
+                    }
                     DirectoryEntry now = directory.get(state.id());
                     return now != null && now.route().equals(state.route())
                             ? notYet("range " + state.id() + " has not changed yet")

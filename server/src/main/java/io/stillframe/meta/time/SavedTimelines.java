@@ -29,6 +29,12 @@ public interface SavedTimelines {
 
     ClockMemo clockMemo();
 
+    /** Whether the directory may be marked as on probation. The previous release refuses one that is. */
+    boolean isOnProbation();
+
+    /** Completes on the control loop, once that is on disk. */
+    CompletableFuture<Void> setOnProbation(boolean probation);
+
     /** Completes on the control loop, once they are on disk. */
     CompletableFuture<Void> saveTimelines(
             List<Charter> timelines,

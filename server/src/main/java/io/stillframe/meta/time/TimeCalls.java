@@ -14,8 +14,17 @@ final class TimeCalls {
     /** No step of a change: see {@link TimeSaves}. It needs release 0.7.1. */
     record SaveTime(long timestamp) implements Call<Call.Ok> {}
 
-    /** {@code forCompany} if it is no step of a change, but a question of {@link IsolationCheck}. */
-    record SurveyTime(List<Integer> silent, boolean forCompany) implements Call<Surveyed> {}
+    /**
+     * A question to one node.
+     *
+     * @param forCompany if it is no step of a change, but a question of {@link IsolationCheck}
+     * @param onProbation if the node must first mark its directory so. Release 0.7.1 ignores that, as its answer shows
+     */
+    record SurveyTime(List<Integer> silent, boolean forCompany, boolean onProbation) implements Call<Surveyed> {
+        SurveyTime(List<Integer> silent, boolean forCompany) {
+            this(silent, forCompany, false);
+        }
+    }
 
     /**
      * One node's answer.

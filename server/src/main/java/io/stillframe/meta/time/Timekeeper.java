@@ -94,6 +94,7 @@ public final class Timekeeper {
 
     private List<Charter> saved;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> unmarking = CompletableFuture.completedFuture(null);
     private long savedTime;
     private @Nullable TickNote savedTicks;
     private boolean changing;
@@ -188,6 +189,9 @@ public final class Timekeeper {
         if (cluster.loop().nanoTime() - unmeasuredNanos > WallLead.PROBATION.toNanos()
                 && standing.wallLeadNanos() <= WallLead.TOLERANCE.toNanos()) {
             becomeSure();
+        }
+        if (sure && disk.isOnProbation() && unmarking.isDone()) {
+            unmarking = disk.setOnProbation(false);
         }
         doubtIfWallClocksDiffer(standing);
         doubt.tick();
@@ -441,7 +445,9 @@ public final class Timekeeper {
             return timelines.leases().thenCompose(leases -> survey(List.of(), leases));
         }
         yieldTurn();
-        return survey(call.silent(), null);
+        return call.onProbation() && !sure
+                ? disk.setOnProbation(true).thenCompose(_ -> survey(call.silent(), null))
+                : survey(call.silent(), null);
     }
 
     private CompletableFuture<Surveyed> survey(List<Integer> silent, TimelinePort.@Nullable Leases leases) {

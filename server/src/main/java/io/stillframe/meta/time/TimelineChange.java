@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,7 +116,7 @@ final class TimelineChange {
     CompletableFuture<Boolean> run() {
         return survey(nodes, new SurveyTime(List.of(), false)).thenCompose(first -> {
             if (!first.needsNewTimeline() && first.jumpNanos() == 0) {
-                return CompletableFuture.completedFuture(first.settlesTime());
+                return closeWayBackIfLagging(first).thenApply(_ -> first.settlesTime());
             }
             // A timeline that binds and is never established would only be a burden, so the proof is tried out first.
             TimeSurvey counted = counted(first);
@@ -126,8 +127,30 @@ final class TimelineChange {
                     "no time service confirms how long the cluster was off, and nodes " + counted.silent()
                             + " do not answer and may run the previous release. Start them, and run `stillframe node lost ID` for any that is gone for good");
             return prove(counted, counted, 0)
-                    .thenCompose(before -> replace(before).thenApply(_ -> before.settlesTime()));
+                    .thenCompose(before -> closeWayBackIfLagging(before)
+                            .thenCompose(_ -> replace(before))
+                            .thenApply(_ -> before.settlesTime()));
         });
+    }
+
+    /** The previous release would serve by the lagging time, so until that ends no node may go back to it. */
+    private CompletableFuture<Void> closeWayBackIfLagging(TimeSurvey survey) {
+        if (cluster.has(Feature.OUTAGE_PROBATION) || !survey.holdsOutageBack()) {
+            return CompletableFuture.allOf();
+        }
+        return askAll(survey.answering(), new SurveyTime(List.of(), false, true))
+                .thenAccept(answers -> {
+                    List<Integer> unmarked = survey.answering().stream()
+                            .filter(node -> !isMarked(answers.get(node)))
+                            .toList();
+                    require(
+                            unmarked.isEmpty(),
+                            "nodes " + unmarked + " have not saved that the outage is on probation");
+                });
+    }
+
+    private static boolean isMarked(@Nullable Surveyed answer) {
+        return answer != null && answer.release() >= Feature.OUTAGE_PROBATION.release() && !answer.vouchesForTime();
     }
 
     private CompletableFuture<Void> replace(TimeSurvey before) {

@@ -53,7 +53,7 @@ final class NodeParts {
         Timelines knownTimelines = new Timelines(self, environment, clock);
         wal.keepParity();
         wal.keepCopyOnce(() -> config.has(Feature.LOG_END_COPY));
-        diskCheck = new DiskCheck(wal, config.diskInDoubt(), config.listener()::onStaleDisk);
+        diskCheck = new DiskCheck(wal, config.diskAge(), config.listener()::onStaleDisk);
         outbox = new Outbox(self, environment, random.nextLong(), config.peers(), diskCheck, clock, knownTimelines);
         timeExchange = new TimeExchange(self, environment, outbox, knownTimelines, diskCheck.hasRunBefore());
         ReplicaWalk walk = new ReplicaWalk(loop, environment, replicas);

@@ -45,7 +45,6 @@ import io.stillframe.range.replica.CatchUpPace;
 import io.stillframe.range.replica.LocalNode;
 import io.stillframe.range.replica.NodeHealth;
 import io.stillframe.range.replica.Replica;
-import io.stillframe.range.replica.ReplicaLoad;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.RangeChanger;
@@ -345,7 +344,7 @@ public final class RangeHost implements Ranges, AutoCloseable {
         node.loop()
                 .execute(() -> shared.services
                         .walk()
-                        .all(replica -> all.add(ReplicaLoad.statusOf(replica)), () -> listed.complete(all)));
+                        .all(replica -> all.add(replica.news.status()), () -> listed.complete(all)));
         return listed;
     }
 

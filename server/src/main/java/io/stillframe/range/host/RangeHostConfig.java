@@ -3,6 +3,7 @@ package io.stillframe.range.host;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Feature;
 import io.stillframe.range.RangeListener;
+import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.range.peer.Peers;
 import io.stillframe.range.txn.Courier;
 import io.stillframe.storage.Store;
@@ -13,7 +14,7 @@ import java.util.function.Predicate;
  * What {@code RangeHost.start} needs.
  *
  * @param threads with the loop on which the log was opened
- * @param diskInDoubt whether the disk may be older than the one that the node last ran on
+ * @param diskAge what the machine can tell of whether the disk is the one that the node last ran on
  * @param spareBytes of the disk, within which the replay must stay until that is measured again
  * @param features which are on; any thread may ask
  */
@@ -25,7 +26,7 @@ public record RangeHostConfig(
         Store store,
         Peers peers,
         Courier courier,
-        boolean diskInDoubt,
+        DiskAge diskAge,
         long spareBytes,
         Predicate<Feature> features,
         RangeListener listener) {

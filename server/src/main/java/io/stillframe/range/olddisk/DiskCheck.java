@@ -1,6 +1,7 @@
 package io.stillframe.range.olddisk;
 
 import io.stillframe.wal.Wal;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,10 +62,14 @@ public final class DiskCheck {
     final Doubts doubts;
     final boolean startedInDoubt;
 
+    /** Whether an earlier run claimed the disk while some replicas were in doubt. */
+    final boolean resumesDoubt;
+
     /** The ranges that settled in an earlier run, since which the machine shows the disk to be current. */
     final Set<Long> settledBefore;
 
     private final Wal wal;
+    private final DiskAge age;
     private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
     private final Consumer<String> onStale;
     private final long startPosition;
@@ -73,21 +78,23 @@ public final class DiskCheck {
     private boolean stale;
     private long leaptTo;
 
-    /** {@code inDoubt} says that the machine itself cannot show the disk to be current. */
-    public DiskCheck(Wal wal, boolean inDoubt, Consumer<String> onStale) {
+    /** {@code found} is what the machine itself can tell of the disk. */
+    public DiskCheck(Wal wal, DiskAge found, Consumer<String> onStale) {
         this.wal = wal;
         this.doubts = new Doubts(wal);
         this.onStale = onStale;
-        boolean resumesDoubt = !inDoubt && Doubts.outlastedClaim(wal);
-        this.startedInDoubt = inDoubt || resumesDoubt;
+        this.age = Doubts.assumedAge(wal, found);
+        this.startedInDoubt = age != DiskAge.CURRENT;
+        this.resumesDoubt = age != found;
         this.settledBefore = resumesDoubt ? doubts.settled() : Set.of();
         this.startPosition = wal.durablePosition();
     }
 
     /** Call it on the loop, before the log is written. */
     public void begin() {
+        doubts.dropList();
         if (startedInDoubt) {
-            doubts.add(startPosition);
+            doubts.add(startPosition, age);
             doubts.noteSettled(settledBefore);
         }
         if (startedInDoubt || hasRunBefore()) {
@@ -140,8 +147,13 @@ public final class DiskCheck {
         return isVouchedBy(node) || (!stale && peer(node).accusesOfThePast);
     }
 
+    /** A copy that is claimed and then rebooted is no longer known as one, so it waits unless its doubt can never end. */
+    boolean maySettleInPart() {
+        return age == DiskAge.UNKNOWN || resumesDoubt || isAccused();
+    }
+
     /** Notes that these ranges have settled. If that is news, the task runs once it is on disk. */
-    void noteSettled(List<Long> rangeIds, Runnable onDurable) {
+    void noteSettled(Collection<Long> rangeIds, Runnable onDurable) {
         if (!stale && doubts.noteSettled(rangeIds)) {
             // A disk that lacks these notes must be seen to have gone back.
             wal.advancePosition(1);

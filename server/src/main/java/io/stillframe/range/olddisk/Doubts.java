@@ -24,46 +24,71 @@ public final class Doubts {
     /** The last doubt in which every replica settled. The keys above it list those that have, each as a doubt and a range's id. */
     private static final int ALL_SETTLED_KEY = Integer.MIN_VALUE;
 
+    private static final int LAST_SETTLED_KEY = Integer.MIN_VALUE / 2;
     private static final int RANGE_ID_BITS = 44;
 
+    /** The last doubt that is known not to be about a copy. There is no doubt 0, and 0.7.1 never reads this key. */
+    private static final int NO_COPY_KEY = key(END_OF_LOG, 0);
+
     private final Wal wal;
+
+    /** What this run's list of settled ranges holds. */
+    private final Set<Long> listed = new HashSet<>();
 
     Doubts(Wal wal) {
         this.wal = wal;
     }
 
-    /** Whether the node claimed this disk while some replicas were in doubt. Its machine's word then covers only the others. */
-    public static boolean outlastedClaim(Wal wal) {
+    /**
+     * What to take the disk for, given what its machine says. If the node claimed it while some replicas were in doubt,
+     * the machine's word covers only the others, and that doubt goes on.
+     */
+    public static DiskAge assumedAge(Wal wal, DiskAge found) {
         Doubts doubts = new Doubts(wal);
-        return wal.witnessed(ALL_SETTLED_KEY) < doubts.count()
-                && !doubts.settled().isEmpty();
+        if (found != DiskAge.CURRENT
+                || wal.witnessed(ALL_SETTLED_KEY) >= doubts.count()
+                || !doubts.isListed(ALL_SETTLED_KEY + 1)) {
+            return found;
+        }
+        return wal.witnessed(NO_COPY_KEY) == doubts.count() ? DiskAge.UNKNOWN : DiskAge.COPIED;
     }
 
-    /** The ranges that are noted to have settled since the last start in doubt. */
+    /** The ranges that the log says have settled since the last start in doubt. */
     Set<Long> settled() {
         Set<Long> ids = new HashSet<>();
-        for (int key = ALL_SETTLED_KEY + 1; count() > 0 && wal.witnessed(key) >>> RANGE_ID_BITS == count(); key++) {
+        for (int key = ALL_SETTLED_KEY + 1; isListed(key); key++) {
             ids.add(wal.witnessed(key) & ((1L << RANGE_ID_BITS) - 1));
         }
         return ids;
     }
 
-    /** Returns whether any of them is new. */
+    private boolean isListed(int key) {
+        return wal.witnessed(key) >>> RANGE_ID_BITS == count();
+    }
+
+    /** Returns whether any of them is new. The doubt must have been added in this run. */
     boolean noteSettled(Collection<Long> rangeIds) {
-        Set<Long> noted = settled();
-        int before = noted.size();
+        int before = listed.size();
+        long doubt = (long) count() << RANGE_ID_BITS;
         for (long id : rangeIds) {
-            if (id >>> RANGE_ID_BITS == 0 && noted.add(id)) {
-                wal.witness(ALL_SETTLED_KEY + noted.size(), ((long) count() << RANGE_ID_BITS) | id);
+            if (id >>> RANGE_ID_BITS == 0 && listed.add(id)) {
+                wal.witness(ALL_SETTLED_KEY + listed.size(), doubt | id);
             }
         }
-        return noted.size() > before;
+        return listed.size() > before;
     }
 
     void noteAllSettled() {
-        if (!settled().isEmpty()) {
+        if (!listed.isEmpty()) {
             wal.witness(ALL_SETTLED_KEY, count());
+            dropList();
         }
+    }
+
+    /** Only once the list counts no more. The log would write it again with every checkpoint. */
+    void dropList() {
+        listed.clear();
+        wal.forgetWitnessed(ALL_SETTLED_KEY + 1, LAST_SETTLED_KEY);
     }
 
     /** Whether the disk may have held the range before a start in doubt, and have lost all trace of it. */
@@ -87,10 +112,13 @@ public final class Doubts {
         }
     }
 
-    void add(long endOfLog) {
+    void add(long endOfLog, DiskAge age) {
         int number = count() + 1;
         wal.witness(key(END_OF_LOG, number), endOfLog);
         wal.witness(COUNT_KEY, number);
+        if (age == DiskAge.UNKNOWN) {
+            wal.witness(NO_COPY_KEY, number);
+        }
     }
 
     boolean awaitAnswerFrom(int node) {

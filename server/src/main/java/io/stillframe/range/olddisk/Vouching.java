@@ -6,6 +6,7 @@ import io.stillframe.runtime.Loop;
 import io.stillframe.wal.Wal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -40,6 +41,10 @@ public final class Vouching {
     private final long startNanos;
     private final Map<Long, Probation> replicas = new LinkedHashMap<>();
     private final SequencedMap<Long, Probation> unsettled = new LinkedHashMap<>();
+
+    /** The ranges that have settled, of which the log has yet to be told. */
+    private final Set<Long> unnoted = new LinkedHashSet<>();
+
     private final Set<Integer> callers = new TreeSet<>();
     private PeerNews news = PeerNews.NONE;
     private List<Integer> allNodes = List.of();
@@ -51,11 +56,17 @@ public final class Vouching {
     /** Whether every replica has been let in, at some time since the node started. */
     private boolean allLetIn;
 
-    /** Whether the replicas have settled, and {@link #onSettled} has yet to run. */
+    /** Whether the replicas have settled, and that has yet to be noted. */
     private boolean settlementDue;
 
+    /** Whether the next start would be in doubt too, but for the ranges that are noted to have settled. */
+    private boolean doubtOutlastsRun;
+
+    private boolean claimed;
+
     /**
-     * @param onSettled runs when the disk is known to hold all that its peers count on, or its log says for which ranges it does
+     * @param onSettled runs once, when the disk is known to hold all that its peers count on, or its log says for which ranges
+     *     it does. If the log said so at the start, it never runs
      */
     public Vouching(
             int self,
@@ -73,6 +84,8 @@ public final class Vouching {
         this.onSettled = onSettled;
         lockouts = new Lockouts(wal, loop, check, heartbeats);
         diskInDoubt = check.startedInDoubt;
+        doubtOutlastsRun = check.startedInDoubt;
+        claimed = check.resumesDoubt;
         startNanos = loop.nanoTime();
         unaccusedNanos = startNanos;
         check.runOnWhile(this::isNeeded);
@@ -103,6 +116,7 @@ public final class Vouching {
     public void onReplicaGone(long rangeId) {
         replicas.remove(rangeId);
         unsettled.remove(rangeId);
+        unnoted.remove(rangeId);
     }
 
     /** Hears of a heartbeat, or of messages about ranges, and returns whether those may be acted on. */
@@ -138,15 +152,14 @@ public final class Vouching {
         // The doubt about a range that was left behind is only in memory, so the next start must be in doubt too.
         if (settlementDue && unsettled.isEmpty() && !(check.startedInDoubt && unborn.hasUnborn())) {
             settlementDue = false;
+            doubtOutlastsRun = false;
+            unnoted.clear();
             check.doubts.noteAllSettled();
-            onSettled.run();
-        } else if (diskInDoubt && check.isAccused()) {
-            // Those that need the accuser never settle, and a restart must not put the others in doubt again.
-            check.noteSettled(
-                    replicas.keySet().stream()
-                            .filter(id -> !unsettled.containsKey(id))
-                            .toList(),
-                    onSettled);
+            claim();
+        } else if (!unnoted.isEmpty() && check.maySettleInPart()) {
+            // Some may wait for long, and a restart must not put the others in doubt again. One sync serves a tick's.
+            check.noteSettled(unnoted, this::claim);
+            unnoted.clear();
         }
         lockouts.tick(news, diskInDoubt);
         if (!check.isAccused()) {
@@ -155,12 +168,22 @@ public final class Vouching {
         check.review();
     }
 
+    private void claim() {
+        if (!claimed) {
+            claimed = true;
+            onSettled.run();
+        }
+    }
+
     /** They take turns. A replica that gets a message does not wait for its turn. */
     private void reviewSome() {
         for (int left = Math.min(unsettled.size(), REVIEWED_PER_TICK_MAX); left > 0; left--) {
             Map.Entry<Long, Probation> next = unsettled.firstEntry();
             if (next.getValue().isSettled()) {
                 unsettled.remove(next.getKey());
+                if (doubtOutlastsRun) {
+                    unnoted.add(next.getKey());
+                }
             } else {
                 unsettled.putLast(next.getKey(), next.getValue());
             }

@@ -117,7 +117,7 @@ public final class LocalRepairs implements RepairPort {
                 isRemnant ? replica.state().tailEnd().term() : replica.log.termAt(last),
                 last,
                 replica.view().sealedAt(),
-                !replica.shape().fences().unloaded().isEmpty());
+                replica.shape().fences().mayLackRows());
     }
 
     /** Whether an overtaken one is sound shows only once it is built on. */

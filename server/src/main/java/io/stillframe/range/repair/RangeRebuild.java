@@ -26,6 +26,7 @@ import io.stillframe.range.state.LogPosition;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.Remains;
 import io.stillframe.range.state.RepairedStates;
+import io.stillframe.range.state.Unloaded;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,24 +121,24 @@ final class RangeRebuild implements RepairPort.Site {
 
     @Override
     public boolean mayBeUsed(List<Restore> restores, long through) {
-        if (lacksRows(false) || lacksRows(true)) {
-            return false;
-        }
         return through > sealedAt()
-                ? undone(restores, false).isEmpty()
+                ? !lacksRows()
+                        && undone(restores, false).isEmpty()
                         && unsettled(restores, false).isEmpty()
                 : canTakeBack(undone(restores, false)) && canTakeBack(undone(restores, true));
     }
 
     /** The rows that an online restore had yet to load are older than the survivor's seal, so no later backup has them. */
-    private boolean lacksRows(boolean withTail) {
+    private boolean lacksRows() {
         return survivor != null
-                && !survivor.remains()
-                        .state(withTail)
-                        .shape()
-                        .fences()
-                        .unloaded()
-                        .isEmpty();
+                && survivor.remains().state(false).shape().fences().mayLackRows();
+    }
+
+    /** Whether the tail has it from an online restore. No incremental shows such a row, so none can contradict it. */
+    private boolean isLateRow(Version version) {
+        Unloaded unloaded =
+                requireNonNull(survivor).remains().state(false).shape().fences().unloaded();
+        return version.timestamp() == unloaded.birth() && unloaded.contains(version.key());
     }
 
     /**
@@ -213,7 +214,8 @@ final class RangeRebuild implements RepairPort.Site {
         return shop.onLoop(() -> {
             boolean withTail = !overtaken
                     && (survivor == null || !survivor.spilled().isContradicted())
-                    && unmatched.stream().allMatch(version -> version.timestamp() > saved.through());
+                    && unmatched.stream()
+                            .allMatch(version -> version.timestamp() > saved.through() || isLateRow(version));
             long retriesNanos = withTail
                     ? 0
                     : newestAdded + Limits.RETRY_WINDOW_NANOS - shop.clock().now();
@@ -272,9 +274,10 @@ final class RangeRebuild implements RepairPort.Site {
         RangeState former = survivor == null ? null : survivor.remains().state(withTail);
         List<Trace> traces = new ArrayList<>();
         if (survivor != null && withTail) {
-            Traces.ofStraddling(survivor.remains().tailVersions(), saved.through(), this::holds)
+            long after = Math.max(saved.through(), past.birth());
+            Traces.ofStraddling(survivor.remains().tailVersions(), after, this::holds)
                     .forEach(traces::add);
-            survivor.spilled().straddlingAfter(saved.through()).forEach(traces::add);
+            survivor.spilled().straddlingAfter(after).forEach(traces::add);
         }
         Holds holds = former == null
                 ? new Holds()
@@ -289,7 +292,9 @@ final class RangeRebuild implements RepairPort.Site {
                 survivor != null,
                 saved.through() > sealedAt(),
                 traces,
-                unsettled(past.restores(), withTail));
+                unsettled(past.restores(), withTail),
+                heirs.stream()
+                        .anyMatch(heir -> !heir.shape().fences().unloaded().isEmpty()));
         List<Closed> losses = new ArrayList<>(past.losses());
         losses.addAll(founded.lossesIn(Span.ALL));
         if (survivor == null && past.forgottenUntil() > 0) {

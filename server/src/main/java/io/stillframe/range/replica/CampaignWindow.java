@@ -49,7 +49,7 @@ final class CampaignWindow {
             placesSinceNanos.put(replica, loop.nanoTime());
             return true;
         }
-        if (replica.isInDemand()) {
+        if (replica.candidacy.isInDemand()) {
             others.remove(replica);
             inDemand.add(replica);
         } else if (!inDemand.contains(replica)) {

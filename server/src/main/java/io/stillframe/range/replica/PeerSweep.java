@@ -84,7 +84,7 @@ final class PeerSweep {
         if (changed.contains(leader) || ((leads || leader == RangeDescriptor.NO_NODE) && hasChangedMember(replica))) {
             replica.loop.scheduler().keepTicking(replica);
             if (leads) {
-                replica.noteChange();
+                replica.news.note();
                 listener.onRangeChanged(replica.id);
             }
         }

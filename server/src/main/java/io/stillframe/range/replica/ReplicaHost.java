@@ -74,7 +74,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public boolean mayCampaign() {
-        return replica.mayCampaign();
+        return replica.candidacy.mayCampaign();
     }
 
     @Override
@@ -131,7 +131,7 @@ record ReplicaHost(ReplicaServices services, Replica.Events events, Replica repl
 
     @Override
     public void startCopy(int member) {
-        replica.noteChange();
+        replica.news.note();
         events.startCopy(replica, member);
     }
 

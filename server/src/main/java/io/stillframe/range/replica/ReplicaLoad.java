@@ -2,8 +2,6 @@ package io.stillframe.range.replica;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
-import io.stillframe.raft.Leadership;
-import io.stillframe.range.ReplicaStatus;
 import io.stillframe.range.state.RangeShape;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +12,6 @@ public final class ReplicaLoad {
     private static final int KEYS = 32;
     private static final int ONE_IN = 16;
 
-    /** The least size of a range is four times this. */
-    private static final long NEWSWORTHY_BYTES = 16 << 10;
-
-    private long listedBytes;
-    private long listedStanding;
     private long requests;
     private long writtenBytes;
     private long restoredBytes;
@@ -46,61 +39,19 @@ public final class ReplicaLoad {
         }
     }
 
-    /** Whether a listing would show more than a little load that the last one did not. */
-    boolean hasNews(Replica replica) {
-        return standingOf(replica) != listedStanding
-                || (replica.raft.leadership() != null && writtenBytes - listedBytes >= NEWSWORTHY_BYTES);
+    long requests() {
+        return requests;
     }
 
-    void onListed(Replica replica) {
-        listedStanding = standingOf(replica);
-        listedBytes = writtenBytes;
+    long writtenBytes() {
+        return writtenBytes;
     }
 
-    /** A bit for whether it leads, and one for each member that lags. */
-    private static long standingOf(Replica replica) {
-        Leadership leadership = replica.raft.leadership();
-        if (leadership == null) {
-            return 0;
-        }
-        long bits = isLeading(replica, leadership) ? 1 : 0;
-        for (int voter : replica.descriptor().voters()) {
-            bits = 2 * bits + (leadership.isCaughtUp(voter) ? 0 : 1);
-        }
-        for (int learner : replica.descriptor().learners()) {
-            bits = 2 * bits + (leadership.isCaughtUp(learner) ? 0 : 1);
-        }
-        return bits;
+    long restoredBytes() {
+        return restoredBytes;
     }
 
-    private static boolean isLeading(Replica replica, @Nullable Leadership leadership) {
-        return leadership != null
-                && replica.proposer() != null
-                && leadership.lease().isValid();
-    }
-
-    public static ReplicaStatus statusOf(Replica replica) {
-        Leadership leadership = replica.raft.leadership();
-        List<Integer> lagging = leadership == null
-                ? List.of()
-                : replica.descriptor().members().stream()
-                        .filter(member -> !leadership.isCaughtUp(member))
-                        .toList();
-        ReplicaLoad load = replica.load;
-        return new ReplicaStatus(
-                replica.view().route(),
-                isLeading(replica, leadership),
-                replica.hasData(),
-                replica.appliedIndex(),
-                replica.appliedHash(),
-                lagging,
-                load.requests,
-                load.writtenBytes,
-                load.restoredBytes,
-                load.keys());
-    }
-
-    private List<Key> keys() {
+    List<Key> keys() {
         @Nullable Key[] sample = keys;
         if (sample == null) {
             return List.of();

@@ -119,7 +119,7 @@ public final class ReplicaSets {
                 id -> {
                     Replica replica = walk.replicas().get(id);
                     if (replica != null) {
-                        replica.noteChange();
+                        replica.news.note();
                     }
                 },
                 () -> {
@@ -135,7 +135,7 @@ public final class ReplicaSets {
         List<Replica> all = walk.replicas().snapshot();
         for (int left = Math.min(all.size(), ReplicaWalk.sliceSize(walk.tuning()) / 2); left > 0; left--) {
             nextInTurn = (nextInTurn + 1) % all.size();
-            all.get(nextInTurn).noteChange();
+            all.get(nextInTurn).news.note();
         }
     }
 
@@ -157,8 +157,8 @@ public final class ReplicaSets {
         List<Long> gone = new ArrayList<>();
         for (Replica replica : some) {
             if (!replica.isGone() && !replica.shape().isRemnant()) {
-                replica.onListed();
-                present.add(ReplicaLoad.statusOf(replica));
+                replica.news.onListed();
+                present.add(replica.news.status());
             } else if (walk.replicas().get(replica.id) == null) {
                 gone.add(replica.id);
             }

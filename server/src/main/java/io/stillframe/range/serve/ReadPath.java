@@ -3,6 +3,7 @@ package io.stillframe.range.serve;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.environment.Knob;
+import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
@@ -15,6 +16,7 @@ import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.serve.ReadOutcome.Answer;
+import io.stillframe.range.state.Fences;
 import io.stillframe.range.state.WriteOutcome;
 import io.stillframe.runtime.LoopThread;
 import io.stillframe.storage.lookup.Glimpse;
@@ -84,6 +86,9 @@ final class ReadPath {
     private void serveAt(Replica replica, Read read, Consumer<Response> caller) {
         start(replica, read, outcome -> {
             switch (outcome) {
+                case Answer(Response refusal)
+                when read.round() == Confirmations.NO_ROUND && mayBeLifted(refusal) ->
+                    onceConfirmed(read, refusal, caller);
                 case ReadOutcome.Held() -> {
                     read.trace().begin(Stage.KEY);
                     serveAt(replica, read.afterHolds(clock, replicas), caller);
@@ -115,11 +120,35 @@ final class ReadPath {
         start(replica, read, outcome -> {
             switch (outcome) {
                 case Answer(Response.Values values) -> found.accept(values.versions());
+                case Answer(Response refusal)
+                when mayBeLifted(refusal) ->
+                    onceConfirmed(read, refusal, answer -> otherwise.accept(new WriteOutcome.Answer(answer)));
                 case Answer(Response refusal) -> otherwise.accept(new WriteOutcome.Answer(refusal));
                 case ReadOutcome.Held() -> otherwise.accept(new WriteOutcome.Held());
                 case ReadOutcome.Time _, ReadOutcome.ExpiryUnsettled _ ->
                     throw new IllegalStateException("a look-up shows neither the time nor an expiry");
             }
+        });
+    }
+
+    /** Whether a client would take the refusal for final, though a later leader may have opened the keys. */
+    private static boolean mayBeLifted(Response response) {
+        return Fences.REFUSAL.equals(response) || FailureKind.CLUSTER_CLOSED.matches(response);
+    }
+
+    /** Such a refusal speaks of the present, even if the read does not. */
+    private void onceConfirmed(Read read, Response refusal, Consumer<Response> reply) {
+        Key key = read.request().routingKey();
+        Replica replica = replicas.floor(key);
+        if (replica == null) {
+            reply.accept(new Response.Redirect(null));
+            return;
+        }
+        ReplicaView view = replica.view();
+        long round = confirmations.round();
+        confirmations.await(view, round, () -> {
+            boolean stands = confirmations.uphold(view, round) && view.serves(key);
+            reply.accept(stands ? refusal : new Response.Redirect(room.route(key)));
         });
     }
 

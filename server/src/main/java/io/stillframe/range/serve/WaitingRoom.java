@@ -61,7 +61,7 @@ final class WaitingRoom {
                 || !route.range().span().contains(key)) {
             return false;
         }
-        replica.onMisdirectedRequest();
+        replica.candidacy.onMisdirectedRequest();
         return true;
     }
 
@@ -88,7 +88,7 @@ final class WaitingRoom {
     /** For the replica's loop. Whether a replica that cannot serve a request now may soon. */
     boolean isWorthWaitingAt(Replica replica) {
         if (replica.raft.leadership() == null && replica.raft.leader() != RangeDescriptor.NO_NODE) {
-            replica.onMisdirectedRequest();
+            replica.candidacy.onMisdirectedRequest();
             return false;
         }
         // A node that has just restarted knows no leader and cannot become one, but the range probably has one.

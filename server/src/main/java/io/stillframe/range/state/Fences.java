@@ -95,7 +95,7 @@ public final class Fences {
                         closed.stream().map(Fence::span).toList());
     }
 
-    private Fences(List<Fence> fences, Unloaded unloaded) {
+    Fences(List<Fence> fences, Unloaded unloaded) {
         this.fences = fences;
         this.unloaded = unloaded;
     }
@@ -115,6 +115,11 @@ public final class Fences {
         return fences.stream().anyMatch(fence -> fence.stands() && fence.job() == FenceToken.GATE)
                 && fences.stream()
                         .noneMatch(fence -> fence.stands() && fence.job() != FenceToken.GATE && !fence.isOfCluster());
+    }
+
+    /** Whether an online restore has yet to load some of the keys, or may have opened them unseen by this replica. */
+    public boolean mayLackRows() {
+        return !unloaded.isEmpty() || isOnlyGated();
     }
 
     static Fences gate(Span span) {
@@ -305,7 +310,8 @@ public final class Fences {
         return covering(result, new Fence(job, span, 0, job == FenceToken.SUCCESSION ? visibleAt : 0));
     }
 
-    private Fences openUnloaded(Span span, long birth) {
+    /** Turns what is still behind the gate into unloaded keys. */
+    Fences openUnloaded(Span span, long birth) {
         List<Fence> result = new ArrayList<>();
         List<Span> gated = new ArrayList<>();
         for (Fence fence : fences) {

@@ -92,7 +92,9 @@ public final class Remains {
 
     /** Whether the version, which was committed, is one that the replica had yet to apply. */
     public boolean lacks(Version version) {
-        return version.timestamp() > appliedAt() || stored.heldKeys().mayWrite(version.key(), version.timestamp());
+        return version.timestamp() > appliedAt()
+                || stored.heldKeys().mayWrite(version.key(), version.timestamp())
+                || stored.shape.fences().unloaded().contains(version.key());
     }
 
     public RangeState state(boolean withTail) {

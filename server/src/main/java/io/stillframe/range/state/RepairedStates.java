@@ -23,7 +23,7 @@ public final class RepairedStates {
     /**
      * It counts as confirmed, since no replica is left that could confirm it.
      *
-     * @param former gives it receipts and lifted fences
+     * @param former gives it receipts, lifted fences and the keys that are still unloaded
      */
     public static RangeState of(
             RangeDescriptor range,
@@ -34,7 +34,7 @@ public final class RepairedStates {
             RepairPort.Past past) {
         long now = position.timestamp();
         Fences atBirth = past.gated() ? Fences.gate(Span.ALL) : Fences.NONE;
-        Fences fences = fencesOf(former == null ? atBirth : former.shape.fences(), closed, past, now);
+        Fences fences = fencesOf(former == null ? atBirth : opened(former.shape.fences(), past), closed, past, now);
         RangeState heir = new RangeState(
                 RangeShape.of(range).with(fences.within(range.span())),
                 position,
@@ -45,7 +45,12 @@ public final class RepairedStates {
         return heir;
     }
 
-    /** A fence that still stands is lifted, since its job may have done so in entries that are lost. */
+    /** A survivor that has missed the opening of an online restore lacks all rows, and is not empty. */
+    private static Fences opened(Fences former, RepairPort.Past past) {
+        return past.birth() == 0 || past.gated() ? former : former.openUnloaded(Span.ALL, past.birth());
+    }
+
+    /** A fence that still stands is lifted, since its job may have done so in entries that are lost. The cluster's own is not, and is raised if it is missing. */
     private static Fences fencesOf(Fences former, List<RepairPort.Closed> closed, RepairPort.Past past, long now) {
         List<Restore> restores = past.restores();
         List<Fences.Fence> all = new ArrayList<>();
@@ -63,13 +68,15 @@ public final class RepairedStates {
         closed.forEach(
                 period -> all.add(new Fences.Fence(FenceToken.GATE, period.span(), period.since(), period.until())));
         all.add(new Fences.Fence(FenceToken.GATE, Span.ALL, now, now));
-        Fences fences = new Fences(all);
+        Fences fences = new Fences(all, former.unloaded());
         for (Restore restore :
                 restores.stream().filter(one -> one.fate() == Fate.UNDOING).toList()) {
             fences = Objects.requireNonNullElse(
                     fences.raise(FenceToken.ofUndoing(restore.job()), restore.span(), now), fences);
         }
-        return fences;
+        return past.clusterFence() == 0
+                ? fences
+                : Objects.requireNonNullElse(fences.raise(past.clusterFence(), Span.ALL, now), fences);
     }
 
     /** Has the heir remember the periods of which it may lack versions. */

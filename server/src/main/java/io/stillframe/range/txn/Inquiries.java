@@ -68,7 +68,7 @@ final class Inquiries {
         boolean live = isLive.test(inquiry.id());
         ReplicaView view = replica.view();
         if (!view.serves(inquiry.routingKey())) {
-            replica.onMisdirectedRequest();
+            replica.candidacy.onMisdirectedRequest();
             redirect(inquiry, reply);
             return;
         }

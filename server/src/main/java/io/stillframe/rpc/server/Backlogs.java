@@ -6,6 +6,7 @@ import io.stillframe.flow.MemoryBudget;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Validation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one place where a node admits what arrives on its native port. A request is charged here, once, for all that it
@@ -28,6 +29,9 @@ final class Backlogs {
     private final Backlog smallWrites;
     private final Backlog largeRequests;
 
+    /** For those that find the writes' room full, perhaps of transactions that wait for their own prepares elsewhere. */
+    private final Backlog prepares;
+
     /** Reads and writes wait for held keys, and so must not take the room of the outcomes that free those. */
     private final Backlog outcomes;
 
@@ -42,10 +46,20 @@ final class Backlogs {
         final Backlog.Part reads = Backlogs.this.reads.new Part();
         final Backlog.Part smallWrites = Backlogs.this.smallWrites.new Part();
         final Backlog.Part largeRequests = Backlogs.this.largeRequests.new Part();
+        final Backlog.Part prepares = Backlogs.this.prepares.new Part();
         final Backlog.Part outcomes = Backlogs.this.outcomes.new Part();
         final Backlog.Part inquiries = Backlogs.this.inquiries.new Part();
         final Backlog.Part calls = Backlogs.this.calls.new Part();
         final Backlog.Part cargo = Backlogs.this.cargo.new Part();
+
+        /** Returns the part that has admitted the request, or null. */
+        Backlog.@Nullable Part tryAdmit(Request request, Backlog.Part usual, long cost) {
+            if (usual.tryAdmit(cost)) {
+                return usual;
+            }
+            boolean isPrepare = request instanceof Request.Prepare || request instanceof Request.HoldSpan;
+            return isPrepare && prepares.tryAdmit(cost) ? prepares : null;
+        }
 
         /** The size is the one that {@link Validation} gives. */
         Backlog.Part of(Request request, int size) {
@@ -77,6 +91,7 @@ final class Backlogs {
         reserve = new RangeReserve(
                 requests.branch("reserve for writes", Math.min(Math.ceilDiv(fifth, 4), RangeReserve.BYTES_MAX)));
         largeRequests = new Backlog(requests.branch("large requests", 2 * fifth));
+        prepares = new Backlog(requests.branch("prepares of transactions", Math.ceilDiv(fifth, 2)));
         outcomes = new Backlog(requests.branch("outcomes of transactions", Math.ceilDiv(fifth, 2)));
         inquiries = new Backlog(requests.branch("inquiries about transactions", Math.ceilDiv(fifth, 4)));
         calls = new Backlog(memory.budget(Share.CALLS));
@@ -95,6 +110,7 @@ final class Backlogs {
     void review() {
         smallWrites.review();
         largeRequests.review();
+        prepares.review();
     }
 
     private static boolean isRead(Request request) {

@@ -428,8 +428,9 @@ final class ServerConnection implements Network.Receiver {
 
     /** Returns what gives the room back, or null once it has refused the request. */
     private @Nullable Runnable findRoomOrReserve(long id, Request request, Backlog.Part backlog, long cost) {
-        if (backlog.tryAdmit(cost)) {
-            return () -> backlog.finish(cost);
+        Backlog.Part room = backlogs.tryAdmit(request, backlog, cost);
+        if (room != null) {
+            return () -> room.finish(cost);
         }
         RangeReserve reserve = server.backlogs.reserve;
         Route route = backlog == backlogs.smallWrites ? server.routes.apply(request.routingKey()) : null;

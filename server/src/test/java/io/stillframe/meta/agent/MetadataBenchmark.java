@@ -38,7 +38,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Measures a metadata group of real processes in a large cluster of {@link StandIn}s. {@code bench/metadata} runs it. */
+/** Measures a metadata group of real processes in a large cluster of {@link StandIn}s. {@code bench/scale} runs it. */
 public final class MetadataBenchmark {
     private static final Duration PATIENCE = Duration.ofMinutes(10);
     private static final Duration SPLIT_PAUSE = Duration.ofMillis(100);

@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A good disk is never taken for an old one, and an old one does not hide by growing. */
 class DiskCheckTest {
@@ -75,6 +78,76 @@ class DiskCheckTest {
         assertThat(accusations).hasSize(1);
     }
 
+    @Test
+    void restartsKeepTheSettledRangesAndARebootDoesNot() throws IOException {
+        startInDoubt();
+        settle(1, 50_000);
+        growLogAndStop();
+        start(DiskAge.CURRENT);
+        settle(50_000, 50_010);
+        growLogAndStop();
+
+        start(DiskAge.CURRENT);
+        assertThat(check.startedInDoubt).isTrue();
+        assertThat(check.settledBefore).hasSize(50_010);
+        growLogAndStop();
+
+        startInDoubt();
+        assertThat(check.settledBefore).isEmpty();
+        settle(7, 7);
+        growLogAndStop();
+        start(DiskAge.CURRENT);
+        assertThat(check.settledBefore).containsExactly(7L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNKNOWN", "COPIED"})
+    void aDoubtThatOutlastsRestartsStaysOfItsKind(DiskAge age) throws IOException {
+        startInDoubt();
+        growLogAndStop();
+        start(age);
+        assertThat(check.maySettleInPart()).isEqualTo(age == DiskAge.UNKNOWN);
+        settle(1, 1);
+        growLogAndStop();
+        start(DiskAge.CURRENT);
+        growLogAndStop();
+
+        openLog();
+        assertThat(Doubts.assumedAge(wal, DiskAge.CURRENT)).isEqualTo(age);
+    }
+
+    @Test
+    void onceAllHaveSettledTheLogStopsRewritingTheirList() throws IOException {
+        startInDoubt();
+        settle(1, 50_000);
+        awaitSync();
+        check.doubts.noteAllSettled();
+        assertThat(bytesOfACheckpoint()).isLessThan(10_000);
+        growLogAndStop();
+
+        start(DiskAge.CURRENT);
+        assertThat(check.startedInDoubt).isFalse();
+        assertThat(bytesOfACheckpoint()).isLessThan(10_000);
+    }
+
+    private void settle(long firstRange, long lastRange) {
+        check.noteSettled(LongStream.rangeClosed(firstRange, lastRange).boxed().toList(), () -> {});
+    }
+
+    private long bytesOfACheckpoint() {
+        long before = wal.writtenBytes();
+        wal.log(1).saveVote(wal.log(1).term() + 1, 1);
+        wal.checkpoint();
+        awaitSync();
+        return wal.writtenBytes() - before;
+    }
+
+    private void awaitSync() {
+        CompletableFuture<Boolean> synced = new CompletableFuture<>();
+        wal.sync(() -> synced.complete(true));
+        simulator.await("a sync", PATIENCE, synced::isDone);
+    }
+
     private void openLog() throws IOException {
         process = simulator.newMachine("node").start();
         Loop loop = process.newLoop("range");
@@ -82,8 +155,12 @@ class DiskCheckTest {
     }
 
     private void startInDoubt() throws IOException {
+        start(DiskAge.UNKNOWN);
+    }
+
+    private void start(DiskAge found) throws IOException {
         openLog();
-        check = new DiskCheck(wal, true, accusations::add);
+        check = new DiskCheck(wal, found, accusations::add);
         check.begin();
     }
 

@@ -57,6 +57,7 @@ class BacklogsTest {
     /** Each request comes on a connection of its own. */
     private boolean admits(Request request) {
         int size = Validation.check(request);
-        return backlogs.new Parts().of(request, size).tryAdmit(Backlogs.footprint(request, size));
+        Backlogs.Parts parts = backlogs.new Parts();
+        return parts.tryAdmit(request, parts.of(request, size), Backlogs.footprint(request, size)) != null;
     }
 }

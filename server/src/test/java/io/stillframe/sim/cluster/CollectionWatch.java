@@ -131,7 +131,10 @@ final class CollectionWatch {
             if (checked.add(backup.id())) {
                 restore(contents, backup, backup.asOf());
                 long earlier = simulator.random().nextLong(backup.firstRestorable(), backup.asOf() + 1);
-                if (periods.stream().anyMatch(period -> period.from() <= earlier && earlier <= period.to())) {
+                if (periods.stream()
+                        .anyMatch(period -> period.clusterId().equals(backup.clusterId())
+                                && period.from() <= earlier
+                                && earlier <= period.to())) {
                     restore(contents, backup, earlier);
                 }
                 if (RoundId.isRound(backup.id())) {
@@ -148,7 +151,11 @@ final class CollectionWatch {
                 .anyMatch(full -> full.startsChain() && full.keyId() != null && full.firstRestorable() <= moment);
         Archive archive = encrypted ? withPresentKey() : new Archive(files, null);
         List<Version> state = new ArrayList<>();
-        archive.liveKeys(archive.chain(moment), Span.ALL).forEachRemaining(state::add);
+        // A successor writes here too, and an operator must then name the cluster.
+        boolean shared =
+                contents.backups().stream().anyMatch(other -> !other.clusterId().equals(backup.clusterId()));
+        archive.liveKeys(archive.chain(moment, shared ? backup.clusterId() : null), Span.ALL)
+                .forEachRemaining(state::add);
         restored.add(new Restored(backup.id(), moment, state));
     }
 

@@ -18,7 +18,7 @@ record ExportWait(Simulator simulator, long bytesPerSecond, long unsavedBytes, L
         long end = start
                 + Terminal.PATIENCE.plusSeconds(unsavedBytes / bytesPerSecond).toNanos();
         boolean keepsPace = true;
-        simulator.runUntil(done, Terminal.PATIENCE);
+        simulator.runUntil(done, Terminal.PATIENCE.minus(WINDOW));
         while (!done.getAsBoolean()) {
             long leftNanos = end - simulator.nowNanos();
             if (leftNanos <= 0 || !keepsPace) {

@@ -22,13 +22,13 @@ class ExportWaitTest {
     @Test
     void aStalledExportFails() {
         assertThrows(AssertionError.class, () -> await(RATE, 0, 400));
-        assertEquals(150, seconds());
+        assertEquals(120, seconds());
     }
 
     @Test
     void anExportFarBelowItsRateFails() {
         assertThrows(AssertionError.class, () -> await(RATE, RATE / 3, 400));
-        assertEquals(150, seconds());
+        assertEquals(120, seconds());
     }
 
     @Test

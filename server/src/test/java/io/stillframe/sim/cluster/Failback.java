@@ -225,9 +225,15 @@ final class Failback {
         Ledger applied = former.world().ledger();
         Map<Key, Version> replayed = new TreeMap<>();
         applied.select(Span.ALL, Selection.stateAt(forkedAt)).forEach(row -> replayed.put(row.key(), row));
+        // A load that was under way at the fork has earlier timestamps, but the successor has none of its rows.
+        Set<Key> everHad =
+                successor.world().ledger().select(Keyspace.RESTORED, Selection.changes(0, Long.MAX_VALUE)).stream()
+                        .map(Version::key)
+                        .collect(Collectors.toSet());
+        replayed.keySet().removeIf(key -> Keyspace.RESTORED.contains(key) && !everHad.contains(key));
         RejoinCalls.Reference reference =
                 dropped.older() == null ? null : dropped.older().reference();
-        if (reference != null && reference.inheritedThrough() != RejoinCalls.Reference.OF_THE_FORK) {
+        if (reference != null && dropped.mayLackDeletes()) {
             // With the fork's history and backups gone, nothing shows the old delete of a key that the successor has
             // written.
             simulator.count("rejoins without the fork's state");

@@ -12,6 +12,7 @@ import io.stillframe.node.NodeDisk;
 import io.stillframe.node.UserNetwork;
 import io.stillframe.protocol.Route;
 import io.stillframe.range.Ranges;
+import io.stillframe.rpc.Hello;
 import io.stillframe.runtime.Loop;
 import io.stillframe.sim.FailedSync;
 import io.stillframe.sim.SimDisk;
@@ -45,6 +46,8 @@ final class Host implements NodeConfig.Listener {
     private int installedRelease;
     private int startedRelease;
     private boolean diskIsOld;
+    private boolean diskReplacedFencedOne;
+    private boolean startedBehindFence;
     private boolean mayBeRemoved;
     private boolean keptDown;
     private long endedNanos;
@@ -84,6 +87,7 @@ final class Host implements NodeConfig.Listener {
 
     void replaceDisk(SimDisk replacement, boolean old) {
         process.cutPower();
+        diskReplacedFencedOne = old && hasSavedFence();
         disk = replacement;
         diskIsOld = old;
         if (!old) {
@@ -96,6 +100,7 @@ final class Host implements NodeConfig.Listener {
     void rollBackWithoutReboot(SimDisk snapshot) {
         process.kill();
         snapshot.keepMemoOf(disk);
+        diskReplacedFencedOne = hasSavedFence();
         disk = snapshot;
         diskIsOld = true;
     }
@@ -138,8 +143,19 @@ final class Host implements NodeConfig.Listener {
         return identity != null && !PreviousRelease.opens(identity);
     }
 
+    private boolean hasSavedFence() {
+        byte[] identity = disk.read(NodeDisk.Item.IDENTITY);
+        return identity != null && PreviousRelease.isShutOutForGood(identity);
+    }
+
+    /** The upgrade cannot wait for an old disk that turns up after its node has saved the fence. */
     boolean holdsUpgradeBack() {
-        return startedRelease != Release.CURRENT && !mayBeRemoved;
+        return startedRelease != Release.CURRENT && !mayBeRemoved && !startedBehindFence;
+    }
+
+    /** A node on such a disk must be kept away by the hello of whoever has something new to send. */
+    private boolean mustUnderstand(Hello caller) {
+        return holdsUpgradeBack() || (startedBehindFence && !mayBeRemoved && PreviousRelease.talksTo(caller));
     }
 
     boolean isGateOpen() {
@@ -256,8 +272,12 @@ final class Host implements NodeConfig.Listener {
             process.wrapNetwork(network -> new UserNetwork(network, NamedUser.NAME, false));
         }
         startedRelease = isFenced() ? Release.CURRENT : installedRelease;
+        startedBehindFence = startedRelease != Release.CURRENT && diskReplacedFencedOne;
+        if (startedBehindFence) {
+            simulator.count("starts of the previous release on a disk from before the fence");
+        }
         if (startedRelease != Release.CURRENT) {
-            process.wrapNetwork(network -> new Wiretap(network, address, this::holdsUpgradeBack));
+            process.wrapNetwork(network -> new Wiretap(network, address, this::mustUnderstand));
         }
         process.memory()
                 .budget(NodeMemory.Share.REQUESTS)

@@ -44,7 +44,13 @@ public final class OnlineScenario {
     private final Terminal terminal;
     private final FormerCluster former;
 
-    public OnlineScenario(Simulator simulator) {
+    private final boolean repairs;
+
+    /** Each brings back a file that is withheld for as long as clients work. */
+    private final List<Runnable> returns = new ArrayList<>();
+
+    public OnlineScenario(Simulator simulator, boolean repairs) {
+        this.repairs = repairs;
         this.simulator = simulator;
         Set<Extra> extras = EnumSet.of(Extra.REDIS, Extra.BANK, Extra.EXPIRY, Extra.FEEDS);
         extras.removeIf(_ -> simulator.chance(0.4));
@@ -88,8 +94,17 @@ public final class OnlineScenario {
             steer(job);
         } while (simulator.nowNanos() < healedAtNanos);
         users.forEach(Application::stop);
+        if (repairs) {
+            // A pipeline's commands would each wait out their timeout for those files.
+            terminal.send(new JobCalls.PauseJob(job.job()));
+            simulator.runFor(Duration.ofSeconds(1));
+            returns.forEach(Runnable::run);
+        }
         simulator.await(
                 "every request to end", Terminal.PATIENCE, () -> users.stream().allMatch(Application::isIdle));
+        if (repairs) {
+            repairBeside(job, replicas, nemesis);
+        }
         awaitEnd(job);
 
         long birth = world.ledger().all(Span.ALL).stream()
@@ -140,7 +155,7 @@ public final class OnlineScenario {
     private void withholdFiles() {
         NavigableMap<String, byte[]> files = world.destination().files();
         Set<String> unreachable = new HashSet<>();
-        double share = simulator.pick(List.of(0.0, 0.2, 0.6));
+        double share = simulator.pick(repairs ? List.of(0.2, 0.6) : List.of(0.0, 0.2, 0.6));
         boolean removes = simulator.chance(0.5);
         for (String name : List.copyOf(files.keySet())) {
             if (name.endsWith(".data") && simulator.chance(share)) {
@@ -148,10 +163,15 @@ public final class OnlineScenario {
                 if (!removes) {
                     unreachable.add(name);
                 }
-                simulator.after(simulator.random().nextLong(FAULTY_PERIOD.toNanos()), () -> {
+                Runnable bringBack = () -> {
                     unreachable.remove(name);
                     files.put(name, content);
-                });
+                };
+                if (repairs && simulator.chance(0.3)) {
+                    returns.add(bringBack);
+                } else {
+                    simulator.after(simulator.random().nextLong(FAULTY_PERIOD.toNanos()), bringBack);
+                }
             }
         }
         world.destination().alsoAroundEachCall((_, name) -> {
@@ -159,6 +179,17 @@ public final class OnlineScenario {
                 throw MemoryDestination.outage();
             }
         });
+    }
+
+    private void repairBeside(JobInfo job, ReplicaCheck replicas, Nemesis nemesis) {
+        replicas.awaitAgreement();
+        if (!show(job).state().isFinal()) {
+            simulator.count("repairs before the load had ended");
+            if (simulator.chance(0.3)) {
+                terminal.send(new JobCalls.ResumeJob(job.job()));
+            }
+        }
+        new QuietRepair(world, terminal, hosts, nemesis.unsound()).settle();
     }
 
     private boolean takeOver() {

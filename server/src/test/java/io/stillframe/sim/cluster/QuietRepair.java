@@ -16,26 +16,27 @@ import java.util.List;
  * Loses most replicas of a range once they all agree, and repairs it. So no write may be lost, and every checker still holds,
  * while schedules, feeds, a standby and an upgrade go on through the repair.
  */
-record QuietRepair(Stage stage) implements Activity {
+record QuietRepair(World world, Terminal terminal, List<Host> hosts, Host unsound) implements Activity {
     private static final long METADATA_RANGE = 1;
+
+    QuietRepair(Stage stage) {
+        this(stage.world(), stage.terminal(), stage.hosts(), stage.unsound());
+    }
 
     @Override
     public void settle() {
-        World world = stage.world();
         Simulator simulator = world.simulator();
-        Terminal terminal = stage.terminal();
-        Bank.requireNothingUnfinished(world, stage.hosts());
-        Disaster disaster = new Disaster(simulator, terminal, stage.hosts());
+        Bank.requireNothingUnfinished(world, hosts);
+        Disaster disaster = new Disaster(simulator, terminal, hosts);
         disaster.setClocksToClusterTime();
         awaitMetadata();
         // The unsound host goes first, since it could be left alone with a replica that differs.
-        disaster.victims.add(stage.unsound());
+        disaster.victims.add(unsound);
         List<Integer> holders =
                 simulator.pick(terminal.call(new Admin.ListRanges()).ranges()).replicas();
-        simulator.await(
-                "every node", Terminal.PATIENCE, () -> stage.hosts().stream().allMatch(host -> host.nodeId() != 0));
-        stage.hosts().stream()
-                .filter(host -> host != stage.unsound() && holders.contains(host.nodeId()))
+        simulator.await("every node", Terminal.PATIENCE, () -> hosts.stream().allMatch(host -> host.nodeId() != 0));
+        hosts.stream()
+                .filter(host -> host != unsound && holders.contains(host.nodeId()))
                 .limit(world.shape().replicas() / 2)
                 .forEach(disaster.victims::add);
         world.history().beginRepair();
@@ -50,14 +51,14 @@ record QuietRepair(Stage stage) implements Activity {
                 .toList();
         fromBackups.forEach(span -> world.ledger().startHistory(span.span(), span.historyFrom()));
         disaster.bringBack();
-        new ReplicaCheck(world, terminal, stage.hosts()).awaitAgreement();
+        new ReplicaCheck(world, terminal, hosts).awaitAgreement();
         world.history().endRepair(terminal.await("the time", AsyncClient::now));
         fromBackups.forEach(this::requireNoReadOfLostHistory);
     }
 
     private void requireNoReadOfLostHistory(RepairedSpan span) {
         try {
-            stage.terminal().await("a scan", client -> client.scan(span.span(), span.historyFrom() - 1, 1));
+            terminal.await("a scan", client -> client.scan(span.span(), span.historyFrom() - 1, 1));
         } catch (StillframeException refusal) {
             if (refusal.code() == ErrorCode.RESTORING || refusal.code() == ErrorCode.TOOOLD) {
                 return;
@@ -69,9 +70,9 @@ record QuietRepair(Stage stage) implements Activity {
 
     /** A survivor that had missed a job's cancellation would take that job up again. */
     private void awaitMetadata() {
-        Simulator simulator = stage.world().simulator();
+        Simulator simulator = world.simulator();
         long deadlineNanos = simulator.nowNanos() + Terminal.PATIENCE.toNanos();
-        long due = stage.hosts().stream().mapToLong(this::metadataIndexOf).max().orElseThrow();
+        long due = hosts.stream().mapToLong(this::metadataIndexOf).max().orElseThrow();
         while (!haveVotersReached(due)) {
             if (simulator.nowNanos() > deadlineNanos) {
                 throw new AssertionError("No progress: a voter of the metadata group stays behind");
@@ -81,8 +82,8 @@ record QuietRepair(Stage stage) implements Activity {
     }
 
     private boolean haveVotersReached(long index) {
-        List<Integer> voters = stage.terminal().call(new Admin.GetStatus()).metaVoters();
-        return stage.hosts().stream()
+        List<Integer> voters = terminal.call(new Admin.GetStatus()).metaVoters();
+        return hosts.stream()
                 .filter(host -> host.nodeId() == 0 || voters.contains(host.nodeId()))
                 .allMatch(host -> metadataIndexOf(host) >= index);
     }
@@ -93,7 +94,7 @@ record QuietRepair(Stage stage) implements Activity {
             return 0;
         }
         var replicas = ranges.replicas();
-        if (!stage.world().simulator().runUntil(replicas::isDone, Duration.ofSeconds(1))
+        if (!world.simulator().runUntil(replicas::isDone, Duration.ofSeconds(1))
                 || replicas.isCompletedExceptionally()) {
             return 0;
         }

@@ -40,9 +40,16 @@ final class WholeCheck {
         terminal.send(new Admin.GetStatus()).whenComplete((status, _) -> {
             // A fault can end a node after the healing, as when its old disk is noticed late.
             boolean outdated = hosts.stream().anyMatch(host -> host.hasEndedWithin(NEWS_DELAY));
-            boolean whole = status != null && status.underReplicatedRanges() == 0 && !outdated;
+            boolean whole =
+                    status != null && status.underReplicatedRanges() == 0 && !outdated && !awaitsEveryNode(status);
             simulator.after(whole ? 0 : PAUSE.toNanos(), whole ? this::killOne : this::look);
         });
+    }
+
+    /** After an outage in an upgrade, cluster time may need every node to start again. Until it has, nothing is served. */
+    private static boolean awaitsEveryNode(Admin.Status status) {
+        return status.warnings().stream().anyMatch(warning -> warning.startsWith("the upgrade "))
+                && status.warnings().stream().anyMatch(warning -> warning.contains("has lost track of cluster time"));
     }
 
     private void killOne() {

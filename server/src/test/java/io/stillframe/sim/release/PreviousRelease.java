@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.rpc.Hello;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 
 /** What the previous release can read. Each {@code require} throws an {@link AssertionError} at anything else. */
 public final class PreviousRelease {
+    static final Hello.Support FORMAT = new Hello.Support(3, 2);
+
     private static final Grammar GRAMMAR = load();
 
     private PreviousRelease() {}
@@ -26,7 +29,21 @@ public final class PreviousRelease {
 
     /** Whether it starts on a directory with this identity file. */
     public static boolean opens(byte[] identity) {
-        return Json.fromBytes(identity, JsonNode.class).required("format").asInt() <= 5;
+        return formatOf(identity) <= 5;
+    }
+
+    /** Whether the directory has saved the upgrade's fence. A probation shuts it out only for a while. */
+    public static boolean isShutOutForGood(byte[] identity) {
+        return formatOf(identity) == 6;
+    }
+
+    /** Whether it accepts the data format in this hello. */
+    public static boolean talksTo(Hello caller) {
+        return caller.format().oldest() <= FORMAT.version();
+    }
+
+    private static int formatOf(byte[] identity) {
+        return Json.fromBytes(identity, JsonNode.class).required("format").asInt();
     }
 
     private static void require(String what, Runnable check) {

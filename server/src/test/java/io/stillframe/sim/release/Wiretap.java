@@ -8,12 +8,13 @@ import io.stillframe.rpc.Hello;
 import io.stillframe.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The network of a node that reports the previous release. It fails the run at a frame which that release cannot read. */
-public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier isMember) implements ServerNetwork {
+public record Wiretap(ServerNetwork network, String nodeAddress, Predicate<Hello> mustUnderstand)
+        implements ServerNetwork {
 
     @Override
     public Connection connect(String address, Loop loop, Receiver receiver) {
@@ -37,7 +38,6 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
     /** States the previous release's format in its hello, by which clients know what not to send. */
     private static final class OldGreeter implements Connection {
         private static final Hello.Support PROTOCOL = new Hello.Support(2, 1);
-        private static final Hello.Support FORMAT = new Hello.Support(3, 2);
 
         private final Connection connection;
         private boolean greeted;
@@ -55,7 +55,7 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
             Hello own = Hello.read(frame);
             return connection.send(new Hello(
                             PROTOCOL,
-                            FORMAT,
+                            PreviousRelease.FORMAT,
                             own.clusterId(),
                             own.nodeId(),
                             own.linkTo(),
@@ -95,7 +95,7 @@ public record Wiretap(ServerNetwork network, String nodeAddress, BooleanSupplier
             if (hello == null) {
                 hello = Hello.read(frame);
 
-            } else if (frame.length > 0 && tap.isMember.getAsBoolean()) {
+            } else if (frame.length > 0 && tap.mustUnderstand.test(hello)) {
                 PreviousRelease.requireKnownFrame(tap.nodeAddress, hello.opensLink(), frame);
             }
             receiver.onFrame(frame);

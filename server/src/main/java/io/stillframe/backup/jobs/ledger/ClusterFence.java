@@ -111,6 +111,12 @@ public final class ClusterFence {
         return row().paused();
     }
 
+    /** Whether a switchover has paused or closed the cluster. */
+    public boolean isOfSwitchover() {
+        Closed closed = row().closed();
+        return isPaused() || (closed != null && closed.addresses() != null);
+    }
+
     /** The id of the cluster that has taken this one's place, or null. */
     public @Nullable String closedFor() {
         Closed closed = row().closed();
@@ -134,6 +140,21 @@ public final class ClusterFence {
     /** Every change raises it. */
     public long token() {
         return row().token();
+    }
+
+    /** The token of the fence that a repair's ranges must be born behind, or 0 if they may serve. */
+    public long tokenForNewRanges() {
+        if (isForgotten()) {
+            return FenceToken.ofCluster(token(), term.time(), true);
+        }
+        return row().stands() ? token() : 0;
+    }
+
+    /** Whether a repair has lost the row that closed the cluster. The nodes' settings outlast the metadata group. */
+    private boolean isForgotten() {
+        return !row().stands()
+                && row().settled()
+                && isOfClosed(term.leader().settings().fence());
     }
 
     /** The step runs before an operator opens the cluster again, and may refuse that. */
@@ -266,10 +287,10 @@ public final class ClusterFence {
                 .commit();
     }
 
-    /** A repaired range may lack the last change. */
+    /** A repaired range may lack the last change. A row from before the cluster closed must not open it. */
     private void renewAfterRepair(boolean repairing) {
         Row row = row();
-        if (sawRepair && !repairing && row.token() != 0) {
+        if (sawRepair && !repairing && row.token() != 0 && !isForgotten()) {
             change(row.paused(), row.destination(), row.closed(), term.leader().changes());
         }
         sawRepair = repairing;

@@ -75,8 +75,9 @@ public final class Inheritance {
     /** Safe to repeat. */
     public CompletableFuture<?> take(Job restore) {
         Configuration source = expected(restore);
-        if (restore.order().hasRejoined()) {
-            // An outdated --keep would prune what the successor was told to keep.
+        if (restore.order().hasRejoined()
+                || (restore.order().restoresAllKeys() && ledger.clusterFence().isClosed())) {
+            // A former source's outdated --keep would prune what the successor was told to keep.
             source.schedules().forEach(schedules::dropIfAltered);
         }
         source.schedules()

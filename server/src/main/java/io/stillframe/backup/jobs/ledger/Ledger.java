@@ -266,7 +266,7 @@ public final class Ledger {
 
     /** Adds to the commit that ends a restore. */
     public void noteEnd(Job restore, Changes changes) {
-        if (restore.order().hasRejoined() && !restore.succeeds()) {
+        if (restore.order().hasRejoined() && !restore.succeeds() && !restore.isOutcomeUnknown()) {
             clusterFence().noteErased(changes);
         }
         if (restore.succeeds() && !restore.isIrrevocable()) {

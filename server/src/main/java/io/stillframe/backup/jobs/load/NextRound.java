@@ -9,6 +9,7 @@ import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Window;
+import io.stillframe.archive.inventory.Handover;
 import io.stillframe.backup.jobs.state.Following;
 import io.stillframe.backup.jobs.state.Following.Promotion;
 import io.stillframe.backup.jobs.state.Following.Round;
@@ -30,12 +31,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A failed round does not tell which of its backups is at fault. So the standby then takes the shortest steps that there
  * are, until one fails alone. It goes round that backup if it can, and otherwise keeps trying it.
  *
- * @param successor the cluster to follow from now on, whose state at the round's time the keys have already; or null
+ * @param handover names the cluster to follow from now on, whose state at the round's time the keys have already; or null
  */
 record NextRound(
         Round round,
         @Nullable Configuration configuration,
-        @Nullable String successor) {
+        @Nullable Handover handover) {
     /** Bounds the work that a new coordinator repeats, and the files that a lane has open. */
     private static final int BACKUPS_MAX = 32;
 
@@ -95,9 +96,7 @@ record NextRound(
                 .filter(next -> next.birth().asOf() <= reached
                         && follower.wroteNothing(source, next.birth().asOf(), reached))
                 .map(next -> new NextRound(
-                        new Round(Way.CHANGES, List.of(), next.birth().at(), false),
-                        next.configuration(),
-                        next.successor()));
+                        new Round(Way.CHANGES, List.of(), next.birth().at(), false), next.configuration(), next));
     }
 
     /** Whoever promotes it may not know that another cluster has already taken its first source's place. */

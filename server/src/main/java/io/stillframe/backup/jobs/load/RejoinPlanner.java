@@ -67,7 +67,7 @@ record RejoinPlanner(Term term, JobStore store, Ledger ledger, Inheritance inher
         if (source.fork().forkedAt() < ledger.forks().bornAt()) {
             throw new StillframeException(
                     ErrorCode.ERR,
-                    "this cluster has been promoted or restored since cluster %s took its place, so it has the later writes. Check --addr. If it is the source now, run `stillframe schedule resume ID --take-over` here"
+                    "this cluster has been promoted or restored since cluster %s took its place, as far as the backups of that one show. Check --addr. If that one has been promoted again, wait for its next backup. If this one is the source now, run `stillframe schedule resume ID --take-over` here"
                             .formatted(source.fork().successor()));
         }
         if (!run.isStopped()) {

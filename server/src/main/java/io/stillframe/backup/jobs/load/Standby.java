@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.KeyChange;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.inventory.Handover;
 import io.stillframe.backup.jobs.ledger.Inheritance;
 import io.stillframe.backup.jobs.ledger.ReadTimes;
 import io.stillframe.backup.jobs.run.Defects;
@@ -24,6 +25,7 @@ import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
 import io.stillframe.environment.Feature;
+import io.stillframe.history.Birth;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.StillframeException;
@@ -34,6 +36,7 @@ import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +76,9 @@ public final class Standby {
     private final ReadTimes times;
     private final Inheritance inheritance;
     private final Map<Long, OpenCollection> collections = new TreeMap<>();
+
+    /** The time of each job's last round of expiry. A later term only repeats that. */
+    private final Map<Long, Long> expiredBy = new TreeMap<>();
 
     Standby(Term term, ReadTimes times, Inheritance inheritance) {
         this.term = term;
@@ -203,10 +209,12 @@ public final class Standby {
                 .thenCompose(_ ->
                         round.chain().isEmpty() ? fences.dispatch(work) : unlessStuck(job, run, fences.dispatch(work)))
                 .thenCompose(_ -> {
-                    Job reached = job.with(plan.caughtUpTo(round.asOf()));
                     if (round.way() == Way.EXPIRY) {
-                        return completedFuture(reached.with(run.success()));
+                        expiredBy.put(job.id(), round.asOf());
+                        Job rid = job.with(plan.caughtUpTo(plan.asOf()));
+                        return completedFuture(round.last() ? rid.with(run.success()) : rid);
                     }
+                    Job reached = job.with(plan.caughtUpTo(round.asOf()));
                     return round.last() ? open(reached, run) : completedFuture(reached);
                 });
     }
@@ -221,13 +229,23 @@ public final class Standby {
             return completedFuture(exact.with(run.success()));
         }
         if (behindNanos > LAG_WORTH_WAITING.toNanos() && term.cluster().has(Feature.EXPIRY_ROUNDS)) {
-            Job next = exact.with(exact.following().beginning(new Round(Way.EXPIRY, List.of(), exact.asOf(), true)));
-            return term.nowIn(exact.order().span())
-                    .thenApply(now -> next.with(next.restore().withBaselineAt(now)));
+            return beginExpiry(exact, exact.asOf(), true);
         }
         run.waitFor("cluster time to reach " + Timestamps.toInstant(exact.asOf()));
         return Futures.delay(term.cluster().loop(), Duration.ofNanos(Math.min(behindNanos + 1, POLL_TIMEOUT.toNanos())))
                 .thenCompose(_ -> run.isStopped() ? completedFuture(exact) : open(exact, run));
+    }
+
+    /** A successor whose time was behind the fork lacks the keys that had expired by then, and its backups never say so. */
+    private boolean keepsExpiredKeys(Job job, Birth birth) {
+        return birth.asOf() > Math.max(birth.at(), term.time())
+                && !Objects.equals(expiredBy.get(job.id()), birth.asOf());
+    }
+
+    private CompletableFuture<Job> beginExpiry(Job exact, long by, boolean last) {
+        Job next = exact.with(exact.following().beginning(new Round(Way.EXPIRY, List.of(), by, last)));
+        return term.nowIn(exact.order().span())
+                .thenApply(now -> next.with(next.restore().withBaselineAt(now)));
     }
 
     /**
@@ -313,10 +331,17 @@ public final class Standby {
 
     private CompletableFuture<Job> begin(Job job, PhaseRun run, NextRound found) {
         Following following = job.following();
-        Job next = found.successor() == null
+        Handover handover = found.handover();
+        if (handover != null && keepsExpiredKeys(job, handover.birth())) {
+            if (!term.cluster().has(Feature.EXPIRY_ROUNDS)) {
+                throw Feature.EXPIRY_ROUNDS.refusal();
+            }
+            return beginExpiry(job, handover.birth().asOf(), false);
+        }
+        Job next = handover == null
                 ? job.with(following.beginning(found.round()))
-                : job.with(
-                        job.restore().handedTo(found.successor(), found.round().asOf()));
+                : job.with(job.restore()
+                        .handedTo(handover.successor(), found.round().asOf()));
         if (!run.isStopped() && job.order().restoresAllKeys() && found.round().way() != Way.REVERSAL) {
             inheritance.expect(job, found.configuration());
         }

@@ -28,12 +28,23 @@ public final class Borrowing {
 
     /** Empty unless the cluster began with all of another's keys, and an incremental can still save all that came since. */
     public static Optional<Borrowing> prepare(Term term, Ledger ledger, Configuration configuration) {
-        Breaks breaks = ledger.breaks();
-        long wholeSince = Math.max(breaks.firstUsable(term.leader().gcThreshold()), breaks.wholeSince(Long.MAX_VALUE));
         return birthOf(term)
-                .filter(birth ->
-                        term.cluster().has(Feature.BORROWED_FULLS) && !ledger.isRepairing() && wholeSince <= birth.at())
+                .filter(birth -> obstacle(term, ledger, birth).isEmpty())
                 .map(birth -> new Borrowing(term, birth, configuration));
+    }
+
+    /** Why no collection can lend the state of that birth now. */
+    public static Optional<String> obstacle(Term term, Ledger ledger, Birth birth) {
+        if (!term.cluster().has(Feature.BORROWED_FULLS)) {
+            return Optional.of("`upgrade finalize` had not been run");
+        }
+        Breaks breaks = ledger.breaks();
+        if (ledger.isRepairing() || breaks.wholeSince(Long.MAX_VALUE) > birth.at()) {
+            return Optional.of("`range repair` has broken the history since the recovery");
+        }
+        return breaks.firstUsable(term.leader().gcThreshold()) > birth.at()
+                ? Optional.of("the recovery was longer ago than history.retention")
+                : Optional.empty();
     }
 
     public static Optional<Birth> birthOf(Term term) {

@@ -159,6 +159,10 @@ public record Job(
         return new Job(id, name, order, startedAt, next, false, plan, outcome, swept);
     }
 
+    public Job backAtWork() {
+        return new Job(id, name, order, startedAt, Phase.WORKING, paused, plan, null, false);
+    }
+
     public Job named(String newName) {
         return new Job(id, newName, order, startedAt, phase, paused, plan, outcome, swept);
     }

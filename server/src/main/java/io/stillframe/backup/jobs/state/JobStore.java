@@ -7,6 +7,7 @@ import io.stillframe.environment.Knob;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Timestamps;
 import java.util.Collection;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -147,14 +150,37 @@ public final class JobStore {
         return deleteSome(checkpoints, job) || deleteSome(summaries, job);
     }
 
+    /** Deletes those that reach into the spans, whole, so that the totals stay exact when their work is done again. */
+    public void deleteCheckpointsIn(long job, List<Span> spans) {
+        Predicate<Output> reaches = output ->
+                output.extents().stream().anyMatch(extent -> spans.stream().anyMatch(extent.span()::overlaps));
+        totalsByJob.remove(job);
+        deleteAll(checkpoints, job, reaches);
+        deleteAll(summaries, job, summary -> reaches.test(summary.sum()));
+    }
+
+    private <T> void deleteAll(MetaTable<T> table, long job, Predicate<T> unwanted) {
+        List<String> keys = table.rows(prefix(job)).entrySet().stream()
+                .filter(row -> unwanted.test(row.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        keys.stream()
+                .gather(Gatherers.windowFixed((int) term.cluster().tuning().valueOf(DELETES_PER_COMMIT)))
+                .forEach(some -> delete(table, some));
+    }
+
+    private void delete(MetaTable<?> table, List<String> keys) {
+        Changes changes = term.leader().changes();
+        keys.forEach(key -> changes.delete(table, key));
+        changes.commit();
+    }
+
     private boolean deleteSome(MetaTable<?> table, long job) {
         List<String> keys = table.rows(prefix(job)).keySet().stream()
                 .limit(term.cluster().tuning().valueOf(DELETES_PER_COMMIT))
                 .toList();
         if (!keys.isEmpty()) {
-            Changes changes = term.leader().changes();
-            keys.forEach(key -> changes.delete(table, key));
-            changes.commit();
+            delete(table, keys);
         }
         return !keys.isEmpty();
     }

@@ -1,0 +1,1 @@
+"""The benchmarks, which bench/README.md lists. `commands` says which module each command runs."""

@@ -1,0 +1,1 @@
+"""Measures what each way of saving and loading data costs."""

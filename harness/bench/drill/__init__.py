@@ -1,0 +1,1 @@
+"""bench/drill: recoveries, timed and checked against what clients recorded."""

@@ -1,0 +1,1 @@
+"""Measures what faults and overload cost the clients."""

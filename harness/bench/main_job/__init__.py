@@ -1,0 +1,1 @@
+"""bench/backup-under-load: traffic beside a backup, and its restore."""

@@ -1,0 +1,1 @@
+"""Runs of the benchmarks that show only that they work."""
