@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.stillframe</groupId>
   <artifactId>stillframe-parent</artifactId>
-  <version>0.8.0</version>
+  <version>0.8.1</version>
   <packaging>pom</packaging>
   <name>Stillframe</name>
 

@@ -71,7 +71,7 @@ spec:
             matchLabels: { app: stillframe }
       containers:
         - name: node
-          image: stillframe:0.8.0
+          image: stillframe:0.8.1
           args:
             - node
             - start
@@ -154,7 +154,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: admin
-          image: stillframe:0.8.0
+          image: stillframe:0.8.1
           command: [sleep, infinity]
           env:
             - { name: STILLFRAME_ADDR, value: "stillframe:7400" }

@@ -128,12 +128,11 @@ final class SlowCommands {
                 throw new Failure(refusal.getMessage() + ". Give --addr a node that has been upgraded.");
             }
             List<String> addresses = nodes.stream()
-                    .filter(node -> node.version() != null && !Release.isPrevious(node.version()))
+                    .filter(node -> node.version() != null && !Release.isBefore(node.version(), Release.V0_8_0))
                     .map(NodeStatus::addr)
                     .toList();
             if (addresses.isEmpty()) {
-                throw new Failure(
-                        "no node that is up has been upgraded, and nodes of the previous release keep no such record.");
+                throw new Failure("no node that is up has been upgraded, and nodes of 0.7.1 keep no such record.");
             }
             return addresses;
         }

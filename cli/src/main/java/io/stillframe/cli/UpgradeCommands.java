@@ -15,17 +15,19 @@ import picocli.CommandLine.Command;
         description = "Watch an upgrade, and decide when there is no way back.",
         subcommands = {UpgradeCommands.Show.class, UpgradeCommands.Finalize.class, UpgradeCommands.Hold.class})
 final class UpgradeCommands extends Helpful {
-    private static final String PREVIOUS = Objects.requireNonNull(Release.versionOf(Release.PREVIOUS));
-
     @Command(name = "status", description = "Show each node's release, and whether the cluster can go back.")
     static final class Show extends UpgradeAction {
         @Override
         void run() {
             List<NodeRelease> nodes = nodes();
-            show(
-                    upgraded(nodes).isEmpty()
-                            ? new UpgradeStatus(false, true, false, null, nodes)
-                            : ask(nodes, new UpgradeCalls.ShowUpgrade()));
+            if (upgraded(nodes).isEmpty()) {
+                answer(
+                        new UpgradeStatus(false, true, null, false, null, nodes),
+                        () -> table(nodes)
+                                + "\n\nThe upgrade is not final, since no node that is up runs this release.");
+            } else {
+                show(ask(nodes, new UpgradeCalls.ShowUpgrade()));
+            }
         }
     }
 
@@ -35,7 +37,8 @@ final class UpgradeCommands extends Helpful {
         void run() {
             List<Integer> old = previous(nodes());
             if (!old.isEmpty()) {
-                throw new Failure("nodes " + old + " still run " + PREVIOUS + ". Restart them on this version first.");
+                throw new Failure(
+                        "nodes " + old + " still run an earlier release. Restart them on this version first.");
             }
             UpgradeStatus status = cluster().call(new UpgradeCalls.FinalizeUpgrade());
             if (!status.finalized()) {
@@ -52,7 +55,7 @@ final class UpgradeCommands extends Helpful {
             List<NodeRelease> nodes = nodes();
             if (upgraded(nodes).isEmpty()) {
                 throw new Failure(
-                        "nodes of " + PREVIOUS + " cannot keep a hold. Upgrade one node, and repeat the command.");
+                        "only a node of this release can keep the hold. Upgrade one node, and repeat the command.");
             }
             show(ask(nodes, new UpgradeCalls.HoldUpgrade()));
         }
@@ -74,35 +77,36 @@ final class UpgradeCommands extends Helpful {
         }
 
         final void show(UpgradeStatus status) {
-            Table table = new Table("NODE", "ADDRESS", "VERSION");
-            status.nodes()
-                    .forEach(node ->
-                            table.row(node.id(), node.addr(), Objects.requireNonNullElse(node.version(), "down")));
-            answer(status, () -> table + "\n\n" + describe(status));
+            answer(status, () -> table(status.nodes()) + "\n\n" + describe(status));
         }
+    }
+
+    private static Table table(List<NodeRelease> nodes) {
+        Table table = new Table("NODE", "ADDRESS", "VERSION");
+        nodes.forEach(node -> table.row(node.id(), node.addr(), Objects.requireNonNullElse(node.version(), "down")));
+        return table;
     }
 
     private static List<Integer> previous(List<NodeRelease> nodes) {
         return nodes.stream()
-                .filter(node -> Release.isPrevious(node.version()))
+                .filter(node -> Release.isBefore(node.version(), Release.CURRENT))
                 .map(NodeRelease::id)
                 .toList();
     }
 
     private static List<String> upgraded(List<NodeRelease> nodes) {
         return nodes.stream()
-                .filter(node -> node.version() != null && !Release.isPrevious(node.version()))
+                .filter(node -> node.version() != null && !Release.isBefore(node.version(), Release.CURRENT))
                 .map(NodeRelease::addr)
                 .toList();
     }
 
     private static String describe(UpgradeStatus status) {
         if (status.finalized()) {
-            return "The upgrade is final. No node can go back to " + PREVIOUS + ".";
+            return "The upgrade is final. No node can go back.";
         }
         if (!status.canGoBack()) {
-            return "The upgrade is being finalized, so no node can go back to " + PREVIOUS
-                    + ". That ends by itself once every node runs this version or has been removed; `stillframe status` names those that it waits for.";
+            return "The upgrade is being finalized, so no node can go back. That ends by itself once every node runs this version or has been removed; `stillframe status` names those that it waits for.";
         }
         Long seconds = status.finalizesInSeconds();
         String next = status.held()
@@ -110,6 +114,14 @@ final class UpgradeCommands extends Helpful {
                 : "It is finalized by itself "
                         + (seconds == null ? "a day after the last node is upgraded" : "in " + Text.seconds(seconds))
                         + ", unless you run `stillframe upgrade hold`.";
-        return "The upgrade is not final, so any node can go back to " + PREVIOUS + ". " + next;
+        if (status.backTo() == null) {
+            List<Integer> down = status.nodes().stream()
+                    .filter(node -> node.version() == null)
+                    .map(NodeRelease::id)
+                    .toList();
+            return "The upgrade is not final. The cluster has skipped 0.7.1, so its nodes can go back to that only all together, until nodes "
+                    + down + " have run this release or are removed. " + next;
+        }
+        return "The upgrade is not final, so any node can go back to " + status.backTo() + ". " + next;
     }
 }

@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
 public record Hello(
         Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
     public static final Support PROTOCOL = new Support(2, 2);
-    public static final Support FORMAT = new Support(4, 3);
+    public static final Support FORMAT = new Support(5, 3);
+    public static final Support FORMAT_SINCE_V080 = new Support(FORMAT.version, 4);
+    public static final Support FORMAT_SINCE_V081 = new Support(FORMAT.version, 5);
 
     private static final int FORMAT_WITH_RELAYS = 4;
-    private static final Support OWN_FORMAT_ONLY = new Support(FORMAT.version, FORMAT.version);
 
     /** The version that a build uses, and the oldest that it can still work with. */
     public record Support(int version, int oldest) {
@@ -34,13 +35,7 @@ public record Hello(
 
     public static Hello of(Self self, int linkTo) {
         return new Hello(
-                PROTOCOL,
-                self.refusesPreviousRelease() ? OWN_FORMAT_ONLY : FORMAT,
-                self.clusterId(),
-                self.nodeId(),
-                linkTo,
-                self.now(),
-                self == Self.CLIENT);
+                PROTOCOL, self.formats(), self.clusterId(), self.nodeId(), linkTo, self.now(), self == Self.CLIENT);
     }
 
     /** Reads the other end's first frame. Throws, with that end's reason, if it is a refusal. */

@@ -39,9 +39,9 @@ public interface Self {
     /** Cluster time on this node. */
     long now();
 
-    /** Whether this node deals only with nodes of its own release. */
-    default boolean refusesPreviousRelease() {
-        return false;
+    /** The formats of the nodes that this one deals with. */
+    default Hello.Support formats() {
+        return Hello.FORMAT;
     }
 
     /** Takes note of another node's time, before the answer that brought it is passed on. */

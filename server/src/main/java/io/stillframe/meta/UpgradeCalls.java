@@ -1,5 +1,6 @@
 package io.stillframe.meta;
 
+import io.stillframe.environment.Release;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import java.util.List;
@@ -39,13 +40,27 @@ public final class UpgradeCalls {
         }
     }
 
-    /** It tells no time for finalizing by itself while the upgrade is held, or waits for a node. */
+    /**
+     * It tells no time for finalizing by itself while the upgrade is held, or waits for a node.
+     *
+     * @param backTo the oldest version that a single node can go back to. Null in the answer of 0.8.0, and if there is none
+     */
     public record UpgradeStatus(
             boolean finalized,
             boolean canGoBack,
+            @Nullable String backTo,
             boolean held,
             @Nullable Long finalizesInSeconds,
-            List<NodeRelease> nodes) {}
+            List<NodeRelease> nodes) {
+        public UpgradeStatus {
+            backTo = canGoBack ? backTo : null;
+        }
+
+        /** A cluster that has skipped 0.7.1 refuses its nodes until every member has run a later release. */
+        public static @Nullable String wayBackAt(int step) {
+            return step < Release.V0_7_1 ? null : Release.versionOf(Release.oldestAt(step));
+        }
+    }
 
     /** A node that is down has no version. */
     public record NodeRelease(int id, String addr, @Nullable String version) {

@@ -31,10 +31,13 @@ record Identity(
     static final int FORMAT_WITH_LOG_NOTES = 5;
 
     /** The same, once the upgrade to 0.8.0 is being finalized. Release 0.7.1 refuses it. */
-    static final int FORMAT_FENCED = 6;
+    static final int FORMAT_OF_V080 = 6;
 
     /** In place of {@link #FORMAT_WITH_LOG_NOTES} while an outage is on probation, since 0.7.1 would serve by the lagging time. */
     static final int FORMAT_ON_PROBATION = 7;
+
+    /** Once the upgrade to 0.8.1 is being finalized. Release 0.8.0 refuses it. */
+    static final int FORMAT_OF_V081 = 8;
 
     static final int FORMAT_OF_V07 = 3;
 

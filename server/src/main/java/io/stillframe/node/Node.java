@@ -30,6 +30,7 @@ import io.stillframe.range.RangeListener;
 import io.stillframe.range.Ranges;
 import io.stillframe.range.olddisk.DiskAge;
 import io.stillframe.repair.RepairDesk;
+import io.stillframe.rpc.Hello;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.rpc.server.RequestWatcher;
@@ -163,8 +164,8 @@ public final class Node implements Watch.Host, Self, OwnNode {
     }
 
     @Override
-    public boolean refusesPreviousRelease() {
-        return files.refusesPreviousRelease();
+    public Hello.Support formats() {
+        return files.formats();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.clock.Charter;
 import io.stillframe.range.clock.TickNote;
+import io.stillframe.rpc.Hello;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.io.IOException;
@@ -35,7 +36,7 @@ final class NodeFiles {
     private @Nullable String viewFailure;
     private Loop.@Nullable Timer viewRetry;
     private volatile @Nullable ClusterView viewOnDisk;
-    private volatile boolean holdsUpgrade;
+    private volatile int heldRelease;
     private volatile boolean onProbation;
     private volatile SavedTimelines timelinesAtStart =
             new SavedTimelines(Identity.FORMAT, List.of(), 0, null, null, null);
@@ -130,7 +131,7 @@ final class NodeFiles {
             if (view != null) {
                 raiseFormat(Identity.FORMAT_AFTER_UPGRADE);
             }
-            holdsUpgrade = readHold();
+            heldRelease = readHold();
             SavedTimelines timelines = readIfSound(NodeDisk.Item.TIMELINES, SavedTimelines.class, "timelines");
             timelinesAtStart = Objects.requireNonNullElse(timelines, timelinesAtStart);
             return new Saved(identity, view, peers != null && peers.removalIsProved());
@@ -225,12 +226,20 @@ final class NodeFiles {
     }
 
     /**
-     * After the upgrade, a node of the previous release can only be one that was replaced, or one on an old copy of its disk.
-     * Before the upgrade to that release has ended, its nodes may have older peers, whose ways this one lacks. Any thread may ask.
+     * After an upgrade, a node of an earlier release can only be one that was replaced, or one on an old copy of its disk.
+     * Before the upgrade to 0.7.1 has ended, its nodes may have older peers, whose ways this one lacks. Any thread may ask.
      */
-    boolean refusesPreviousRelease() {
+    Hello.Support formats() {
         ClusterView view = viewOnDisk;
-        return view != null && (view.release() < Release.PREVIOUS || view.release() >= Release.CURRENT);
+        if (view == null) {
+            return Hello.FORMAT;
+        }
+        if (view.release() >= Release.V0_8_1) {
+            return Hello.FORMAT_SINCE_V081;
+        }
+        return view.release() >= Release.V0_8_0 || view.release() < Release.V0_7_1
+                ? Hello.FORMAT_SINCE_V080
+                : Hello.FORMAT;
     }
 
     /** Completes when the write of a view that is under way has ended, well or not. */
@@ -246,27 +255,32 @@ final class NodeFiles {
     }
 
     boolean holdsUpgrade() {
-        return holdsUpgrade;
+        return heldRelease == nextRelease();
+    }
+
+    private int nextRelease() {
+        ClusterView view = viewOnDisk;
+        return view == null ? Release.CURRENT : Release.after(view.release());
     }
 
     CompletableFuture<Void> holdUpgrade() {
         return run(() -> {
-                    disk.write(
-                            NodeDisk.Item.UPGRADE_HOLD,
-                            CheckedFile.encode(new SavedHold(Identity.FORMAT, Release.CURRENT)));
-                    return true;
+                    SavedHold hold = new SavedHold(Identity.FORMAT, nextRelease());
+                    disk.write(NodeDisk.Item.UPGRADE_HOLD, CheckedFile.encode(hold));
+                    return hold;
                 })
-                .thenAccept(saved -> holdsUpgrade = saved);
+                .thenAccept(saved -> heldRelease = saved.release());
     }
 
     /** A damaged file holds too, since finalizing cannot be undone. */
-    private boolean readHold() throws IOException {
+    private int readHold() throws IOException {
         byte[] content = disk.read(NodeDisk.Item.UPGRADE_HOLD);
         try {
-            return content != null
-                    && CheckedFile.decode(content, SavedHold.class).release() == Release.CURRENT;
+            return content == null
+                    ? 0
+                    : CheckedFile.decode(content, SavedHold.class).release();
         } catch (IOException _) {
-            return true;
+            return nextRelease();
         }
     }
 
@@ -293,7 +307,12 @@ final class NodeFiles {
 
     /** Keeps out the releases that would misread what this node may now store. */
     private void shutOutEarlierReleases(ClusterView view) throws IOException {
-        raiseFormat(view.release() >= Release.FENCE ? Identity.FORMAT_FENCED : Identity.FORMAT_AFTER_UPGRADE);
+        raiseFormat(
+                switch (Release.oldestAt(view.release())) {
+                    case Release.V0_8_1 -> Identity.FORMAT_OF_V081;
+                    case Release.V0_8_0 -> Identity.FORMAT_OF_V080;
+                    default -> Identity.FORMAT_AFTER_UPGRADE;
+                });
     }
 
     /** Blocks. The node reports its saved step only after this, so its directory is then fenced if that step says so. */
@@ -354,11 +373,11 @@ final class NodeFiles {
         } catch (IOException malformed) {
             throw new DamagedIdentityException(malformed);
         }
-        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_ON_PROBATION) {
+        if (identity.format() < Identity.FORMAT || identity.format() > Identity.FORMAT_OF_V081) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "the data directory has format %d, and this Stillframe reads up to %d; run the version that wrote it"
-                            .formatted(identity.format(), Identity.FORMAT_ON_PROBATION));
+                            .formatted(identity.format(), Identity.FORMAT_OF_V081));
         }
         return identity;
     }

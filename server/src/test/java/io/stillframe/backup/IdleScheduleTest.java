@@ -147,7 +147,7 @@ class IdleScheduleTest extends ClusterFixture {
     void noRoundReplacesOneOfItsOwnLevelUntilTheUpgradeIsFinal() {
         MemoryDestination other = new MemoryDestination();
         for (TestNode node : cluster.nodes) {
-            node.release = Release.PREVIOUS;
+            node.release = Release.V0_7_1;
             node.destinations = _ -> other;
         }
         cluster = cluster.replace(new Admin.Init());

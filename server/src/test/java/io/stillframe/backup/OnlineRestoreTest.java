@@ -311,7 +311,7 @@ class OnlineRestoreTest extends OnlineFixture {
 
     @Test
     void aClusterThatCouldStillGoBackToThePreviousReleaseRefusesIt() {
-        cluster.nodes.forEach(node -> node.release = Release.PREVIOUS);
+        cluster.nodes.forEach(node -> node.release = Release.V0_7_1);
         restored = cluster.replace(new Admin.InitForRestore());
         for (TestNode node : restored.nodes) {
             node.cutPower();

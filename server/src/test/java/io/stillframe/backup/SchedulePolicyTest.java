@@ -218,7 +218,7 @@ class SchedulePolicyTest extends ClusterFixture {
                         + ", 'keep_nanos': 86400000000000, 'incremental': '@hourly', 'policy': {'tiers': {'yearly': 7}}");
         cluster.completed(cluster.startFull());
         TestCluster formed = anotherCluster("b", 3);
-        formed.nodes.forEach(node -> node.release = Release.PREVIOUS);
+        formed.nodes.forEach(node -> node.release = Release.V0_7_1);
         TestCluster heir = formed.replace(new Admin.Init());
         for (TestNode node : heir.nodes) {
             node.cutPower();

@@ -11,7 +11,7 @@ class RosterTest {
     private final Member first = member(1, "a:7400");
     private final Member second = member(2, "b:7400");
     private final Roster roster =
-            new Roster(new Founding("cluster", List.of(first, second), false, Release.PREVIOUS).firstView(), _ -> {});
+            new Roster(new Founding("cluster", List.of(first, second), false, Release.V0_7_1).firstView(), _ -> {});
 
     @Test
     void aNewDiskAtAMembersAddressHasReplacedItEvenOnceItHasIntroducedItself() {

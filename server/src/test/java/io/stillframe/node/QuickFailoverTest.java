@@ -64,7 +64,7 @@ class QuickFailoverTest {
 
     @Test
     void promisesLastTheirTimeUntilAnUpgradeIsFinal() {
-        form(Release.PREVIOUS);
+        form(Release.V0_7_1);
         assertThat(slowestAfter(TestNode::kill)).isGreaterThan(Duration.ofMillis(800));
     }
 

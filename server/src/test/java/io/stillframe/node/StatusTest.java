@@ -46,7 +46,7 @@ class StatusTest {
     void eachLiveNodesVersionIsListed() {
         cluster = withOneOldNode();
 
-        assertThat(cluster.status().nodes()).extracting(NodeStatus::version).containsExactly("0.8.0", "0.8.0", "0.7.1");
+        assertThat(cluster.status().nodes()).extracting(NodeStatus::version).containsExactly("0.8.1", "0.8.1", "0.7.1");
     }
 
     @Test

@@ -76,7 +76,7 @@ final class Story {
         switch (verb) {
             case "zones" ->
                 form(rest.stream().map(zone -> zone.equals("-") ? "" : zone).toList());
-            case "hold-upgrade" -> release = Release.PREVIOUS;
+            case "hold-upgrade" -> release = Release.V0_7_1;
             case "replicas" -> place(rest);
             case "call-added-metadata-voters" -> renameAddedMetaVoters(rest);
             case "set" -> cluster.set(rest.getFirst(), rest.getLast());

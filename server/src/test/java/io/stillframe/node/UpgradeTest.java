@@ -56,13 +56,13 @@ class UpgradeTest {
     @Test
     void aNodeOnThePreviousReleaseIsNamedAndKeepsTheWayBackOpen() {
         upgradeAll();
-        restart(follower(), Release.PREVIOUS);
+        restart(follower(), Release.V0_7_1);
 
         assertThatThrownBy(() -> cluster.call(new FinalizeUpgrade())).hasMessageContaining("still run the previous");
 
         assertThat(status().nodes())
                 .extracting(NodeRelease::version)
-                .containsExactlyInAnyOrder("0.7.1", "0.8.0", "0.8.0");
+                .containsExactlyInAnyOrder("0.7.1", "0.8.1", "0.8.1");
         assertThat(cluster.nodes).allMatch(UpgradeTest::canGoBack);
     }
 
@@ -91,7 +91,7 @@ class UpgradeTest {
         cluster.simulator.await("the fence", Duration.ofSeconds(10), () -> !canGoBack(leader));
         assertThat(leaving).matches(UpgradeTest::canGoBack);
 
-        restart(leaving, Release.PREVIOUS);
+        restart(leaving, Release.V0_7_1);
 
         assertThat(cluster.result(answer)).matches(status -> !status.finalized() && !status.canGoBack());
         assertThat(cluster.nodes).noneMatch(this::hasFeatures);
@@ -119,7 +119,7 @@ class UpgradeTest {
         upgradeAll();
         cluster.runFor(A_DAY.dividedBy(2));
         TestNode last = follower();
-        restart(last, Release.PREVIOUS);
+        restart(last, Release.V0_7_1);
         assertThat(status().finalizesInSeconds()).isNull();
         restart(last, Release.CURRENT);
 
@@ -133,7 +133,7 @@ class UpgradeTest {
 
     @Test
     void aHoldUnderALeaderOfThePreviousReleaseOutlastsItsNode() {
-        found(Release.PREVIOUS);
+        found(Release.V0_7_1);
         TestNode first = follower();
         restart(first, Release.CURRENT);
 
@@ -188,7 +188,7 @@ class UpgradeTest {
     void aNodeOfThePreviousReleaseCannotJoinAFinalizedCluster() {
         found(Release.CURRENT);
         TestNode late = cluster.add("");
-        late.release = Release.PREVIOUS;
+        late.release = Release.V0_7_1;
         late.start();
         cluster.runFor(Duration.ofSeconds(20));
 
@@ -217,7 +217,7 @@ class UpgradeTest {
     }
 
     private void upgradeAll() {
-        found(Release.PREVIOUS);
+        found(Release.V0_7_1);
         cluster.nodes.forEach(node -> restart(node, Release.CURRENT));
     }
 

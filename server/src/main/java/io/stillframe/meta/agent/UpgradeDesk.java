@@ -16,7 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** A node's part in an upgrade. It also answers for a metadata leader of the previous release, which knows none of the calls. */
+/** A node's part in an upgrade. It also answers for a metadata leader of an earlier release, which knows nothing of this upgrade. */
 final class UpgradeDesk {
     private final Cluster cluster;
     private final AgentConfig config;
@@ -46,16 +46,17 @@ final class UpgradeDesk {
             boolean leaderIsUpgraded = status.nodes().stream()
                     .anyMatch(node -> node.id() == status.metaLeader()
                             && node.version() != null
-                            && !Release.isPrevious(node.version()));
+                            && !Release.isBefore(node.version(), Release.CURRENT));
             if (leaderIsUpgraded) {
                 return cluster.callLeader(new UpgradeCalls.ShowUpgrade());
             }
             return reportNow.get().thenApply(_ -> {
                 int step = config.roster().view().release();
-                boolean canGoBack = step < Release.FENCE;
+                boolean canGoBack = step < Release.CURRENT && !Release.isFence(step);
                 return new UpgradeStatus(
                         step >= Release.CURRENT,
                         canGoBack,
+                        UpgradeStatus.wayBackAt(step),
                         canGoBack && config.host().holdsUpgrade(),
                         null,
                         NodeRelease.of(status.nodes()));

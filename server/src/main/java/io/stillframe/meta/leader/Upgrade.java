@@ -30,9 +30,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes the cluster up the steps of {@link Release}.
  *
- * <p>Invariant: no feature is on while any member's directory would open on the previous release. A node can go back at any
- * moment, so its word that it runs this release is not enough. Finalizing first commits {@link Release#FENCE}, and ends once every
- * node has reported that step as saved. See {@code journal/a-way-back.md}.
+ * <p>Invariant: no feature is on while any member's directory would open on a release that lacks it. A node can go back at any
+ * moment, so its word that it runs this release is not enough. For each release in turn, finalizing commits its fence, and goes on
+ * once every node has reported that step as saved. See {@code journal/a-way-back.md}.
  */
 final class Upgrade {
     static final String NUMBER = "release";
@@ -41,6 +41,9 @@ final class Upgrade {
 
     /** The release whose finalization waits for an operator. */
     private static final String HELD = "held-release";
+
+    /** The release up to which finalizing goes on by itself, once it has begun. */
+    private static final String WANTED = "wanted-release";
 
     private static final Knob TRIAL = Knob.time("an upgrade's trial", Duration.ofDays(1), Duration.ofSeconds(5));
     private static final Duration REVIEW_PERIOD = Duration.ofSeconds(1);
@@ -93,14 +96,18 @@ final class Upgrade {
             return;
         }
         heardNanos.put(report.node(), loop.nanoTime());
-        Internal.UpgradeFigures node = upgradeOf(report.node());
-        if (node == null) {
+        if (upgradeOf(report.node()) == null) {
             upgradedNanos = null;
-        } else if (node.savedRelease() >= Release.FENCE) {
+        }
+        Internal.UpgradeFigures node = upgradeOf(report.node(), next());
+        if (node == null) {
+            return;
+        }
+        if (node.savedRelease() >= Release.fenceOf(next())) {
             // A repair may have rebuilt the rows from a node that had not heard of the fence.
-            reach(Release.FENCE);
-        } else if (node.held() && !isHeld()) {
-            rows.changes().set(HELD, Release.CURRENT).commit();
+            reach(Release.fenceOf(next()));
+        } else if (node.held() && Release.after(node.savedRelease()) == next() && !isFinalizing() && !isHeld()) {
+            rows.changes().set(HELD, next()).commit();
         }
     }
 
@@ -121,7 +128,8 @@ final class Upgrade {
         Long leftNanos = trialLeftNanos();
         return new UpgradeStatus(
                 isFinal(),
-                reached() < Release.FENCE,
+                !isFinal() && !isFinalizing(),
+                UpgradeStatus.wayBackAt(reached()),
                 isHeld(),
                 leftNanos == null ? null : Duration.ofNanos(leftNanos).toSeconds(),
                 NodeRelease.of(leader.nodes()));
@@ -133,7 +141,7 @@ final class Upgrade {
         if (leftNanos != null && leftNanos == 0 && unattended.isDone()) {
             unattended = findObstacle().thenAccept(obstacle -> {
                 if (obstacle == null && !isHeld()) {
-                    reach(Release.FENCE);
+                    beginFinalizing();
                 }
             });
         }
@@ -141,10 +149,16 @@ final class Upgrade {
 
     /** Takes the steps that need nobody's word. */
     private void advance() {
+        if (isFinal() || !nodes(id -> upgradeOf(id, next()) == null).isEmpty()) {
+            return;
+        }
+        reach(Release.V0_7_1);
+        if (nodes(id -> !isFenced(id)).isEmpty()) {
+            reach(next());
+        }
         if (isFinal() || !nodes(id -> upgradeOf(id) == null).isEmpty()) {
             return;
         }
-        reach(Release.PREVIOUS);
         if (upgradedNanos == null) {
             upgradedNanos = loop.nanoTime()
                     - nodes(_ -> true).stream()
@@ -153,8 +167,15 @@ final class Upgrade {
                             .min()
                             .orElse(0);
         }
-        if (nodes(id -> !isFenced(id)).isEmpty()) {
-            reach(Release.CURRENT);
+        if (isFinalizing()) {
+            reach(Release.fenceOf(next()));
+        }
+    }
+
+    private void beginFinalizing() {
+        if (!isFinal()) {
+            rows.changes().set(WANTED, Release.CURRENT).commit();
+            reach(Release.fenceOf(next()));
         }
     }
 
@@ -164,10 +185,11 @@ final class Upgrade {
         }
         return findObstacle()
                 .thenCompose(obstacle -> {
-                    if (obstacle != null && reached() < Release.FENCE) {
+                    if (obstacle == null) {
+                        beginFinalizing();
+                    } else if (!isFinal() && !isFinalizing()) {
                         throw new StillframeException(ErrorCode.ERR, obstacle);
                     }
-                    reach(Release.FENCE);
                     return pollUntil(loop.nanoTime(), () -> {
                         advance();
                         return isFinal();
@@ -211,17 +233,18 @@ final class Upgrade {
 
     private void reach(int step) {
         if (step > reached()) {
-            if (step >= Release.FENCE) {
+            if (step > Release.V0_7_1) {
                 LOG.info(
-                        "The upgrade is {}",
-                        step == Release.FENCE ? "being finalized, and no node can go back" : "final");
+                        "The upgrade to {} is {}",
+                        Release.versionOf(next()),
+                        Release.isFence(step) ? "being finalized, and no node can go back" : "final");
             }
             rows.changes().set(NUMBER, step).commit().thenCompose(_ -> askForReports.get());
         }
     }
 
     private @Nullable Long trialLeftNanos() {
-        if (upgradedNanos == null || reached() != Release.PREVIOUS || isHeld() || obstacle(members::isLive) != null) {
+        if (upgradedNanos == null || isFinal() || isFinalizing() || isHeld() || obstacle(members::isLive) != null) {
             return null;
         }
         return Math.max(0, trialNanos - (loop.nanoTime() - upgradedNanos));
@@ -231,19 +254,32 @@ final class Upgrade {
         return reached() >= Release.CURRENT;
     }
 
+    private int next() {
+        return Release.after(reached());
+    }
+
+    private boolean isFinalizing() {
+        return Release.isFence(reached()) || rows.number(WANTED) > reached();
+    }
+
     private boolean isHeld() {
-        return reached() < Release.FENCE && rows.number(HELD) == Release.CURRENT;
+        return !isFinal() && !isFinalizing() && rows.number(HELD) == next();
     }
 
     private boolean isFenced(int id) {
-        Internal.UpgradeFigures node = upgradeOf(id);
-        return node != null && node.savedRelease() >= Release.FENCE;
+        Internal.UpgradeFigures node = upgradeOf(id, next());
+        return node != null && node.savedRelease() >= Release.fenceOf(next());
     }
 
     /** Null unless the node is live, and runs this release. */
     private Internal.@Nullable UpgradeFigures upgradeOf(int id) {
+        return upgradeOf(id, Release.CURRENT);
+    }
+
+    /** Null unless the node is live, and runs that release or a later one. */
+    private Internal.@Nullable UpgradeFigures upgradeOf(int id, int release) {
         Internal.NodeFigures figures = members.figures(id);
-        return figures.release() >= Release.CURRENT ? figures.upgrade() : null;
+        return figures.release() >= release ? figures.upgrade() : null;
     }
 
     private List<Integer> nodes(IntPredicate wanted) {

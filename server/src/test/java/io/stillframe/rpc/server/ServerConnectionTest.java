@@ -239,10 +239,10 @@ class ServerConnectionTest implements AutoCloseable {
 
     @Example
     void anIncompatibleCallerIsToldWhy() {
-        Hello.Support newer = new Hello.Support(6, 5);
+        Hello.Support newer = new Hello.Support(7, 6);
 
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(newer, Hello.FORMAT, "", 0, 0, 0, false)))
-                .hasMessageContaining("protocol versions 2 to 2 and the caller 5 to 6");
+                .hasMessageContaining("protocol versions 2 to 2 and the caller 6 to 7");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(new Hello(Hello.PROTOCOL, newer, "blue", 2, 0, 0, false)))
                 .hasMessageContaining("data format");
         assertThatThrownBy(() -> new Wire(Role.NODE).greet(Hello.of(new Identity("green", 2, 0), 0)))

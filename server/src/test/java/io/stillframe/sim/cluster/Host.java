@@ -57,7 +57,7 @@ final class Host implements NodeConfig.Listener {
     }
 
     Host(World world, String name, String zone) {
-        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.PREVIOUS : Release.CURRENT;
+        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.V0_7_1 : Release.CURRENT;
         this.world = world;
         this.zone = zone;
         simulator = world.simulator();
@@ -121,7 +121,7 @@ final class Host implements NodeConfig.Listener {
     /** Installs the previous release, and restarts on it if that opens the directory. */
     void goBack() {
         if (startedRelease == Release.CURRENT && process.isAlive() && nodeId() != 0 && !diskIsOld && !isFenced()) {
-            installedRelease = Release.PREVIOUS;
+            installedRelease = Release.V0_7_1;
             restartFor("nodes taken back to the previous release");
         }
     }

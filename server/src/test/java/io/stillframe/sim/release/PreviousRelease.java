@@ -34,7 +34,7 @@ public final class PreviousRelease {
 
     /** Whether the directory has saved the upgrade's fence. A probation shuts it out only for a while. */
     public static boolean isShutOutForGood(byte[] identity) {
-        return formatOf(identity) == 6;
+        return !opens(identity) && formatOf(identity) != 7;
     }
 
     /** Whether it accepts the data format in this hello. */
