@@ -14,6 +14,7 @@ import java.util.List;
  * @param requests reads and writes that it has served as leader
  * @param writtenBytes key and value bytes that it has applied
  * @param restoredBytes those of them that came while a restore had it fenced
+ * @param awaitsLoad whether a restore or an import has yet to fill it
  * @param sampledKeys the keys of some recent requests
  */
 public record ReplicaStatus(
@@ -26,4 +27,5 @@ public record ReplicaStatus(
         long requests,
         long writtenBytes,
         long restoredBytes,
+        boolean awaitsLoad,
         List<Key> sampledKeys) {}

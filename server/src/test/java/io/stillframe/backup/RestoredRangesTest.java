@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored cluster has to carry its source's load at once, so it is divided as that was. */
 class RestoredRangesTest extends ClusterFixture {
@@ -112,6 +114,34 @@ class RestoredRangesTest extends ClusterFixture {
 
         assertThat(rangesOf(target)).anyMatch(range -> range.bytes() > 100_000);
         assertThat(rangesOf(target)).allMatch(range -> range.requestsPerSecond() < 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rangesMergeOnlyOnceTheirRowsHaveCome(boolean online) {
+        TestCluster fresh = cluster.replace(new Admin.InitForRestore());
+        fresh.set("restore.rate", "1KiB");
+        JobCalls.RestoreCluster order =
+                new JobCalls.RestoreCluster(fresh.newRequestId(), TestCluster.URI, null, NEWEST, null, false);
+        fresh.nodes.forEach(node -> node.hang(TestNode.DESTINATION_THREADS));
+        JobInfo job = fresh.untilWaitingFor(
+                online ? fresh.call(new JobCalls.RestoreOnline(order)) : fresh.call(order), ": the collection");
+        fresh.call(new JobCalls.PauseJob(job.job()));
+        pass(1);
+        fresh.nodes.forEach(TestNode::release);
+        List<Key> made = startsOf(fresh);
+        assertThat(rangesOf(fresh).stream().filter(range -> !range.pinned())).hasSizeGreaterThan(3);
+
+        fresh.set("range.merge-after", "1s");
+        pass(60);
+        assertThat(startsOf(fresh)).isEqualTo(made);
+
+        fresh.set("restore.rate", "unlimited");
+        fresh.call(new JobCalls.ResumeJob(job.job()));
+        fresh.completed(job);
+        pass(60);
+        assertThat(rangesOf(fresh))
+                .allMatch(range -> range.pinned() || range.start().isEmpty());
     }
 
     private static List<Key> startsOf(TestCluster some) {

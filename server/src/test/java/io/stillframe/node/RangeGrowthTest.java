@@ -24,7 +24,7 @@ class RangeGrowthTest {
         cluster.call(new Admin.MoveLease(Key.of("k"), holder.id()));
         cluster.runFor(Duration.ofSeconds(2));
         Route route = holder.node.ranges().route(Key.of("k"));
-        RangeFigures huge = new RangeFigures(List.of(), 40_000_000_000_000L, 0, null);
+        RangeFigures huge = new RangeFigures(List.of(), 40_000_000_000_000L, 0, null, false);
         Internal.ReportRanges report = new Internal.ReportRanges(
                 leader.id(),
                 1,

@@ -161,7 +161,11 @@ final class RangeGauge {
         RangeFigures figures = size == null
                 ? null
                 : new RangeFigures(
-                        status.lagging(), size.bytes(), load, size.splitKey() != null ? size.splitKey() : loadSplitKey);
+                        status.lagging(),
+                        size.bytes(),
+                        load,
+                        size.splitKey() != null ? size.splitKey() : loadSplitKey,
+                        status.awaitsLoad());
         List<Integer> lagging = settling ? null : status.lagging();
         boolean known = sent != null
                 && sent.route().equals(status.route())
@@ -180,6 +184,7 @@ final class RangeGauge {
             return old == now;
         }
         return old.lagging().equals(now.lagging())
+                && old.awaitsLoad() == now.awaitsLoad()
                 && Objects.equals(old.splitKey(), now.splitKey())
                 && (now.splitKey() == null || old.bytes() == now.bytes())
                 && Math.abs(old.bytes() - now.bytes()) <= old.bytes() / 8

@@ -64,7 +64,8 @@ public final class Directory {
     public void measure(Route route, RangeFigures figures, long nowNanos) {
         DirectoryEntry known = byId.get(route.range().id());
         if (known != null && known.span().equals(route.range().span()) && known.leader() == route.leader()) {
-            boolean busy = Math.max(figures.load(), known.figures().load()) > COLD_LOAD_MAX;
+            boolean busy = Math.max(figures.load(), known.figures().load()) > COLD_LOAD_MAX
+                    || known.figures().awaitsLoad();
             boolean unused = known.unused() && figures.load() == 0;
             update(
                     known,

@@ -219,6 +219,7 @@ public final class PlanningRound {
     /** Two such ranges make one that is well short of splitting again. */
     private boolean isSmallAndCold(DirectoryEntry state) {
         return state.figures().measured()
+                && !state.figures().awaitsLoad()
                 && state.figures().bytes() < policy.mergedBelowBytes()
                 && state.figures().load() <= Directory.COLD_LOAD_MAX
                 && nowNanos - state.settledSinceNanos() >= policy.mergeAfter().toNanos();

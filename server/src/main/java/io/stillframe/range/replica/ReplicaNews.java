@@ -89,6 +89,7 @@ public final class ReplicaNews {
                 load.requests(),
                 load.writtenBytes(),
                 load.restoredBytes(),
+                replica.shape().fences().awaitLoad(),
                 load.keys());
     }
 }

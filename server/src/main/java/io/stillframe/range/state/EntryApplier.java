@@ -441,11 +441,11 @@ final class EntryApplier {
         if (!isUndoing(job, part)) {
             return FENCED;
         }
-        for (Clearing fenced : state.shape.fences().within(part).tentative()) {
-            Clearing loaded = new Clearing(fenced.span(), Math.max(fenced.after(), after));
-            batch.clear(loaded);
-            effects.addTakenBack(loaded);
-        }
+        List<Clearing> loaded = state.shape.fences().within(part).tentative().stream()
+                .map(fenced -> new Clearing(fenced.span(), Math.max(fenced.after(), after)))
+                .toList();
+        loaded.forEach(effects::addTakenBack);
+        FencePieces.fewest(loaded).forEach(batch::clear);
         fetched = Map.of();
         return done();
     }

@@ -10,6 +10,7 @@ import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.storage.row.Clearing;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ public final class Fences {
             return FenceToken.isOfCluster(job);
         }
 
+        boolean mayBeTakenBack() {
+            return stands() && FenceToken.mayBeTakenBack(job);
+        }
+
         /** A repair notes the restores that it finds in backups with the gate's token. */
         Cause cause() {
             if (job == FenceToken.GATE || job == FenceToken.SUCCESSION) {
@@ -78,26 +83,35 @@ public final class Fences {
     }
 
     private final List<Fence> fences;
+    private final FenceIndex index;
     private final Unloaded unloaded;
 
     /** Takes what {@link #stored} gives. */
     Fences(List<Fence> stored) {
+        this(stored.stream().filter(fence -> fence.job() != FenceToken.UNLOADED).toList(), unloadedIn(stored));
+    }
+
+    Fences(List<Fence> pieces, Unloaded unloaded) {
+        this.fences = FencePieces.joined(pieces);
+        this.index = new FenceIndex(fences);
+        this.unloaded = unloaded;
+    }
+
+    private Fences(Fences same, Unloaded unloaded) {
+        this.fences = same.fences;
+        this.index = same.index;
+        this.unloaded = unloaded;
+    }
+
+    private static Unloaded unloadedIn(List<Fence> stored) {
         List<Fence> closed = stored.stream()
                 .filter(fence -> fence.job() == FenceToken.UNLOADED)
                 .toList();
-        fences = stored.stream()
-                .filter(fence -> fence.job() != FenceToken.UNLOADED)
-                .toList();
-        unloaded = closed.isEmpty()
+        return closed.isEmpty()
                 ? Unloaded.NONE
                 : new Unloaded(
                         closed.getFirst().since(),
                         closed.stream().map(Fence::span).toList());
-    }
-
-    Fences(List<Fence> fences, Unloaded unloaded) {
-        this.fences = fences;
-        this.unloaded = unloaded;
     }
 
     public Unloaded unloaded() {
@@ -122,13 +136,18 @@ public final class Fences {
         return !unloaded.isEmpty() || isOnlyGated();
     }
 
+    /** Whether a load has yet to fill some of the keys, so that their size says nothing. A standby's later rounds do not count. */
+    public boolean awaitLoad() {
+        return mayAwaitRows() || fences.stream().anyMatch(Fence::mayBeTakenBack);
+    }
+
     static Fences gate(Span span) {
         return new Fences(List.of(new Fence(FenceToken.GATE, span, 0, STANDING)));
     }
 
     /** Whether a client may not read the key at this timestamp, or write it if the timestamp is the latest. */
     public boolean hide(Key key, long asOf) {
-        for (Fence fence : fences) {
+        for (Fence fence : index.near(key)) {
             if (fence.hides(asOf, Request.NO_JOB) && fence.span().contains(key)) {
                 return true;
             }
@@ -139,7 +158,7 @@ public final class Fences {
     public boolean hide(Span span, long asOf, long reader) {
         return !isEmpty()
                 && (unloaded.overlaps(span)
-                        || fences.stream()
+                        || index.near(span).stream()
                                 .anyMatch(fence -> fence.hides(asOf, reader)
                                         && fence.span().overlaps(span)));
     }
@@ -159,7 +178,7 @@ public final class Fences {
      */
     public Response.@Nullable Failure refusalOf(Span span, long asOf, long reader) {
         Response.Failure refusal = null;
-        for (Fence fence : fences) {
+        for (Fence fence : index.near(span)) {
             if (!fence.span().overlaps(span)) {
                 continue;
             }
@@ -183,14 +202,14 @@ public final class Fences {
     /** Whether the absence of later versions fails to show that the keys are unchanged since the time. */
     public boolean loseTrackAfter(Span span, long time) {
         return !isEmpty()
-                && fences.stream()
+                && index.near(span).stream()
                         .anyMatch(fence ->
                                 fence.losesTrackAfter(time) && fence.span().overlaps(span));
     }
 
     /** When the job's fence was raised over the span. Whatever is stamped later there, the job has loaded. */
     public long raisedAt(long job, Span span) {
-        return fences.stream()
+        return index.near(span).stream()
                 .filter(fence -> fence.job() == job && fence.span().overlaps(span))
                 .mapToLong(Fence::since)
                 .min()
@@ -199,24 +218,27 @@ public final class Fences {
 
     /** The first time from this one on at which a client may read the key. Far in the future, while a fence stands. */
     public long nextReadable(Key key, long timestamp) {
-        for (Fence fence : fences) {
-            if (fence.hides(timestamp, Request.NO_JOB) && fence.span().contains(key)) {
-                return nextReadable(key, fence.until());
+        List<Fence> inTurn = new ArrayList<>(index.near(key));
+        inTurn.sort(Comparator.comparingLong(Fence::since));
+        long readable = timestamp;
+        for (Fence fence : inTurn) {
+            if (fence.hides(readable, Request.NO_JOB) && fence.span().contains(key)) {
+                readable = fence.until();
             }
         }
-        return timestamp;
+        return readable;
     }
 
     /** Whether the job's fence at this key was lifted or taken over, so that it can never load there again. */
     public boolean haveEnded(long job, Key key) {
-        return fences.stream()
+        return index.near(key).stream()
                 .filter(fence -> fence.span().contains(key))
                 .anyMatch(fence -> FenceToken.supersedes(fence.job(), job) || (fence.job() == job && !fence.stands()));
     }
 
     /** Whether a restore that covered some of the span at this timestamp has been given up since. */
     public boolean areUndone(Span span, long asOf) {
-        return fences.stream()
+        return index.near(span).stream()
                 .anyMatch(fence -> FenceToken.undoes(fence.job())
                         && fence.hides(asOf, Request.NO_JOB)
                         && fence.span().overlaps(span));
@@ -225,7 +247,7 @@ public final class Fences {
     /** What has been loaded behind the standing fences, and may yet be taken back. */
     List<Clearing> tentative() {
         return fences.stream()
-                .filter(fence -> fence.stands() && FenceToken.mayBeTakenBack(fence.job()))
+                .filter(Fence::mayBeTakenBack)
                 .map(fence -> new Clearing(fence.span(), fence.since()))
                 .toList();
     }
@@ -238,24 +260,21 @@ public final class Fences {
     }
 
     public boolean admitLoad(long job, Key key) {
-        return standing(job, key) != null;
-    }
-
-    /** After a merge, a job's fence is in several pieces. */
-    boolean admitLoad(long job, Span span) {
-        Fence first = standing(job, span.start());
-        return first != null
-                && (first.span().contains(span)
-                        || admitLoad(job, span.withStart(first.span().end())));
-    }
-
-    private @Nullable Fence standing(long job, Key key) {
-        for (Fence fence : fences) {
+        for (Fence fence : index.near(key)) {
             if (fence.job() == job && fence.stands() && fence.span().contains(key)) {
-                return fence;
+                return true;
             }
         }
-        return null;
+        return false;
+    }
+
+    /** After a merge, a job's fence may be in several pieces. */
+    boolean admitLoad(long job, Span span) {
+        List<Span> pieces = index.near(span).stream()
+                .filter(fence -> fence.job() == job && fence.stands())
+                .map(Fence::span)
+                .toList();
+        return FencePieces.union(pieces).stream().anyMatch(whole -> whole.contains(span));
     }
 
     /** Null if another job's fence is in the way, or this job's was lifted or taken over. */
@@ -327,7 +346,7 @@ public final class Fences {
     }
 
     Fences afterLoading(Span span) {
-        return new Fences(fences, unloaded.without(span));
+        return new Fences(this, unloaded.without(span));
     }
 
     /** Lifts every job's fence and the gate, and hides all earlier times. */

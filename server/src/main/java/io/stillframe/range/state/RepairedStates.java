@@ -85,7 +85,6 @@ public final class RepairedStates {
         List<Fences.Fence> periods = losses.stream()
                 .filter(loss -> loss.span().overlaps(span))
                 .map(loss -> new Fences.Fence(FenceToken.LOSS, loss.span().intersect(span), loss.since(), loss.until()))
-                .filter(period -> !heir.shape.fences().all().contains(period))
                 .toList();
         heir.shape = heir.shape.with(heir.shape.fences().plus(new Fences(periods)));
     }

@@ -41,7 +41,7 @@ final class TentativeLoads {
                 shape.id(),
                 awaitsRows
                         ? List.of(Clearing.ofAll(shape.span()))
-                        : shape.fences().tentative(),
+                        : FencePieces.fewest(shape.fences().tentative()),
                 batch);
     }
 

@@ -143,7 +143,7 @@ final class StandIn implements Self {
     private Route tell(RangeDescriptor range) {
         Route route = new Route(range, nodeId(), 1);
         news.add(new Internal.RangeReport(
-                route, new RangeFigures(List.of(), 400L << 20, random.nextInt(40), null), List.of()));
+                route, new RangeFigures(List.of(), 400L << 20, random.nextInt(40), null, false), List.of()));
         return route;
     }
 

@@ -51,7 +51,7 @@ class DirectoryTest {
         List<DirectoryEntry> ranges = cluster.ranges();
         ranges.subList(0, 1_000)
                 .forEach(range ->
-                        cluster.directory.measure(range.route(), new RangeFigures(List.of(), 100, 0, null), 0));
+                        cluster.directory.measure(range.route(), new RangeFigures(List.of(), 100, 0, null, false), 0));
         Key cut = ranges.get(555).span().start();
 
         SizeMap sizes = new SizeMap(cluster.directory);

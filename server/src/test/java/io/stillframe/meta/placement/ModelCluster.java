@@ -61,7 +61,7 @@ final class ModelCluster {
     }
 
     void setLoad(DirectoryEntry state, long load) {
-        directory.measure(state.route(), new RangeFigures(List.of(), 0, load, null), 0);
+        directory.measure(state.route(), new RangeFigures(List.of(), 0, load, null, false), 0);
     }
 
     /** Plans until a whole pass changes nothing, and fails if that never happens. */

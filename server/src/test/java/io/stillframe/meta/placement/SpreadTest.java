@@ -220,7 +220,7 @@ class SpreadTest {
             RangeDescriptor range = new RangeDescriptor(id, ++generation, span, voters, List.of(), pinned);
             Route route = new Route(range, voters.get(random.nextInt(voters.size())), generation);
             directory.offer(route, 0);
-            directory.measure(route, new RangeFigures(List.of(), 0, id % 7 == 0 ? 2_000 : 0, null), 0);
+            directory.measure(route, new RangeFigures(List.of(), 0, id % 7 == 0 ? 2_000 : 0, null, false), 0);
         }
 
         private static List<Integer> only(List<Integer> some, Predicate<Integer> test) {
