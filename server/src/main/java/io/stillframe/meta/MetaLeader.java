@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +58,17 @@ public interface MetaLeader {
 
     Settings settings();
 
-    /** See {@link Settings#inheriting}. The values must be valid. */
-    CompletableFuture<?> inheritSettings(SortedMap<String, String> values, boolean forGood);
+    /** The change runs on another loop, and must leave the users alone. It completes as {@link #noteBranches} does. */
+    CompletableFuture<?> changeSettings(UnaryOperator<Settings> change);
+
+    /**
+     * Refuses while a switchover has paused the cluster, or has closed it and is unfinished. The standby has been given the settings,
+     * schedules and users by then, so call it in the turn that commits an operator's change to those.
+     */
+    void requireNoSwitchover();
+
+    /** Says whether the switchover that has closed the cluster, if any, is unfinished. A term begins by assuming so. */
+    void noteSwitchover(boolean unfinished);
 
     /** See {@link Branches#with}. It completes once that is durable, and every live node has been told. */
     CompletableFuture<?> noteBranches(List<Branch> branches);

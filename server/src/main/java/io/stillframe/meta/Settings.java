@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version rises with every change
  * @param changed the settings that have been set, as written
- * @param borrowed the names of those that only an unfinished or abandoned restore has set. They are in the same row, so
- *     that an operator's value never passes for a restore's
+ * @param borrowed the names of those that give way to a source's when the cluster next opens: what an unfinished or abandoned
+ *     restore has set, and what it had as a source. They are in the same row, so that an operator's value never passes for one
  * @param users the named users, revoked ones included. They reach the nodes as settings do, but no backup holds them
  * @param branches the {@link Branches} of history, which reach the nodes in the same way
  * @param fence why clients are shut out, while they are
@@ -68,6 +68,10 @@ public record Settings(
     public Settings withUser(String name, User user) {
         SortedMap<String, User> next = new TreeMap<>(users);
         next.put(name, user);
+        return withUsers(next);
+    }
+
+    public Settings withUsers(SortedMap<String, User> next) {
         return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), branches, fence);
     }
 
@@ -95,6 +99,11 @@ public record Settings(
         taken.forEach(name -> next.put(name, values.get(name)));
         List<String> nextBorrowed = forGood ? List.of() : taken;
         return next.equals(changed) && nextBorrowed.equals(borrowed) ? this : next(next, nextBorrowed);
+    }
+
+    /** With the same values, of which none counts as an operator's any more. */
+    public Settings disowned() {
+        return borrowed.size() == changed.size() ? this : next(changed, List.copyOf(changed.keySet()));
     }
 
     private Settings next(SortedMap<String, String> values, List<String> nextBorrowed) {

@@ -263,7 +263,7 @@ class SwitchoverTest extends ClusterFixture {
         cutOffAt(Step.OPENING);
         pass(10);
         cluster.call(new RecoveryCalls.Reopen());
-        assertThat(usersWithRights(cluster)).containsExactly("ann");
+        assertThat(usersWithRights(cluster)).isEmpty();
         cluster.call(new UserCalls.RevokeUser("ann"));
         cluster.write(List.of(key(1), key(501)), 31);
         pass(15);

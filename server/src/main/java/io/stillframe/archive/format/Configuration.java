@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsettled when its timestamps may not have shown the time of day
  * @param lost the periods in which repairs may have lost writes. No incremental takes those out of a state that has them
  * @param branches its cluster's ledger of history; none before that had finalized the upgrade to 0.8.0
+ * @param users null before version 0.8.1
  */
 public record Configuration(
         SortedMap<String, String> settings,
@@ -39,7 +40,8 @@ public record Configuration(
         @JsonIgnore boolean formed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UnsettledPeriod> unsettled,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Window> lost,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Branch> branches) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Branch> branches,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UserNames users) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
 
     public Configuration {
@@ -54,28 +56,35 @@ public record Configuration(
 
     public Configuration(
             SortedMap<String, String> settings, List<JsonNode> schedules, List<UnsettledPeriod> unsettled) {
-        this(settings, schedules, null, false, false, unsettled, List.of(), List.of());
+        this(settings, schedules, null, false, false, unsettled, List.of(), List.of(), null);
     }
 
     public Configuration withRanges(RangeStarts starts) {
-        return new Configuration(settings, schedules, starts.pack(), soundPast, formed, unsettled, lost, branches);
+        return new Configuration(
+                settings, schedules, starts.pack(), soundPast, formed, unsettled, lost, branches, users);
     }
 
     public Configuration withSoundPast(boolean sound) {
-        return new Configuration(settings, schedules, ranges, sound, sound, unsettled, lost, branches);
+        return new Configuration(settings, schedules, ranges, sound, sound, unsettled, lost, branches, users);
     }
 
     public Configuration withLost(List<Window> windows) {
-        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, windows, branches);
+        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, windows, branches, users);
     }
 
     public Configuration withBranches(List<Branch> ledger) {
-        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, lost, ledger);
+        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, lost, ledger, users);
+    }
+
+    public Configuration withUsers(@Nullable UserNames names) {
+        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, lost, branches, names);
     }
 
     /** Also without all else that is only about one full. */
     public Configuration withoutRanges() {
-        return new Configuration(settings, schedules, unsettled).withBranches(branches);
+        return new Configuration(settings, schedules, unsettled)
+                .withBranches(branches)
+                .withUsers(users);
     }
 
     /** The form that it has in a manifest. */

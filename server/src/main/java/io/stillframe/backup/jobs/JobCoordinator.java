@@ -95,7 +95,7 @@ public final class JobCoordinator {
         this.times = new ReadTimes(term, store, ledger);
         this.protections = new Protections(term, times);
         this.summariser = new Summariser(term, store);
-        this.inheritance = new Inheritance(term, schedules, ledger);
+        this.inheritance = new Inheritance(term, store, schedules, ledger);
         this.backups = new BackupProcedure(term, store, times, ledger, chains, inheritance, schedules);
         this.restores = new RestoreProcedure(term, store, times, ledger, inheritance, schedules);
         this.imports = new ImportProcedure(term, store, restores);
@@ -127,6 +127,7 @@ public final class JobCoordinator {
         term.leader().addWarnings(coordinator.times::warnings);
         term.leader().addWarnings(coordinator::loadingWarnings);
         term.leader().ended().whenComplete((_, _) -> coordinator.runs.values().forEach(PhaseRun::stop));
+        coordinator.inheritance.start();
         coordinator.store.unfinished().forEach(coordinator::begin);
         return coordinator;
     }

@@ -95,6 +95,15 @@ public final class Relays {
                 : 0;
     }
 
+    /** Whether the cluster is a standby of all keys, and has not been told to open. */
+    public boolean isFollowing() {
+        Job job = job();
+        return job != null
+                && job.order().mode() == RestoreMode.FOLLOW
+                && job.phase().isSteerable()
+                && !isOpening();
+    }
+
     /** Whether the standby has been told to open, and has not finished that. */
     public boolean isOpening() {
         Job job = job();

@@ -279,6 +279,11 @@ record Schedule(
                 storedPolicy);
     }
 
+    /** Whether it has come from another cluster or has stood down, and waits to be resumed. */
+    boolean isInherited() {
+        return createdAt == 0 && requestId == 0 && paused;
+    }
+
     /** Goes on from a borrowed full. The writes since are saved first, and then a real one is due. What it missed before is another cluster's past. */
     Schedule borrowingAt(long bornAt, long now) {
         Series incrementals = incremental == null

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class ScheduleDesk {
     private final Alterations alterations;
     private final Copies copies;
     private final BorrowedFulls borrowed;
+    private final BooleanSupplier isStandby;
 
     ScheduleDesk(
             Term term,
@@ -54,7 +56,9 @@ final class ScheduleDesk {
             ScheduleView view,
             Alterations alterations,
             Copies copies,
-            BorrowedFulls borrowed) {
+            BorrowedFulls borrowed,
+            BooleanSupplier isStandby) {
+        this.isStandby = isStandby;
         this.copies = copies;
         this.borrowed = borrowed;
         this.alterations = alterations;
@@ -81,6 +85,7 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<ScheduleInfo> create(AddSchedule call) {
+        term.leader().requireNoSwitchover();
         Location location = Location.parse(call.uri(), call.options().keyFile());
         term.requireTime();
         requireSensible(Schedule.starting(0, 0, term.time(), location, call.options()), ScheduleOptions.DEFAULTS);
@@ -100,6 +105,7 @@ final class ScheduleDesk {
     private ScheduleInfo add(AddSchedule call, long askedAt, Location claimed, BorrowedFulls.Outcome loan) {
         Schedule schedule = madeEarlier(call, claimed);
         if (schedule == null) {
+            term.leader().requireNoSwitchover();
             Changes changes = store.noteReplaced(term.leader().changes());
             schedule = Schedule.starting(store.nextId(changes), call.requestId(), askedAt, claimed, call.options());
             borrowed.put(schedule, loan, changes).commit();
@@ -157,6 +163,7 @@ final class ScheduleDesk {
     }
 
     private Schedule altered(Schedule schedule, AlterSchedule call) {
+        requireOwn(schedule);
         Schedule next = schedule.with(schedule.options().with(call.changes()), term.time());
         requireSensible(next, schedule.options());
         return next;
@@ -253,6 +260,9 @@ final class ScheduleDesk {
             throw noSuchSchedule(id);
         }
         Schedule schedule = store.find(id);
+        if (schedule != null) {
+            requireOwn(schedule);
+        }
         if (schedule != null && schedule.continuous()) {
             new DroppedRounds(
                             term,
@@ -266,6 +276,7 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<ScheduleInfo> pause(Schedule schedule) {
+        term.leader().requireNoSwitchover();
         return saved(schedule.withPaused(true));
     }
 
@@ -285,6 +296,7 @@ final class ScheduleDesk {
                     }
                     return borrowed.borrow(claimed, schedule.lastSuccess(), takeOver)
                             .thenApply(loan -> {
+                                term.leader().requireNoSwitchover();
                                 Changes changes = store.noteReplaced(store.confirm(
                                         schedule.id(), term.leader().changes()));
                                 borrowed.put(
@@ -317,6 +329,7 @@ final class ScheduleDesk {
     }
 
     private CompletableFuture<Call.Ok> changeKey(ScheduleCalls.ChangeKey call) {
+        term.leader().requireNoSwitchover();
         Location old = Location.parse(call.uri(), call.keyFile());
         Location next = Location.parse(call.uri(), call.newKeyFile());
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
@@ -417,6 +430,17 @@ final class ScheduleDesk {
     private CompletableFuture<ScheduleInfo> saved(Schedule schedule) {
         store.save(schedule);
         return completedFuture(view.describe(schedule));
+    }
+
+    /** Refuses a change that would be lost. */
+    private void requireOwn(Schedule schedule) {
+        term.leader().requireNoSwitchover();
+        if (schedule.isInherited() && isStandby.getAsBoolean()) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "this cluster is a standby, and its source's schedules will replace " + schedule
+                            + ". Change it on the source");
+        }
     }
 
     private Schedule find(long id) {

@@ -115,27 +115,45 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
-    public void adopt(JsonNode saved, Location restored) {
-        Schedule schedule = Json.MAPPER.convertValue(saved, Schedule.class);
-        if (restored.keyFile() != null && restored.isSameCollection(schedule.location())) {
-            schedule = schedule.withLocation(schedule.location().withKeyFile(restored.keyFile()));
+    public void inherit(List<JsonNode> saved, Location restored) {
+        List<Schedule> given = saved.stream()
+                .map(row -> inherited(row, restored))
+                .filter(schedule -> ownAt(schedule.location()).isEmpty())
+                .toList();
+        for (Schedule present : all()) {
+            if (present.isInherited() && !given.contains(present.unstarted(0))) {
+                delete(present.id(), term.leader().changes());
+            }
         }
-        if (writingTo(schedule.location()).isEmpty()) {
-            Changes changes = term.leader().changes();
-            put(schedule.unstarted(nextId(changes)), changes).commit();
+        for (Schedule schedule : given) {
+            if (writingTo(schedule.location()).isEmpty()) {
+                Changes changes = term.leader().changes();
+                put(schedule.unstarted(nextId(changes)), changes).commit();
+            }
         }
     }
 
     @Override
-    public void dropIfAltered(JsonNode saved) {
-        Schedule theirs = Json.MAPPER.convertValue(saved, Schedule.class);
-        writingTo(theirs.location())
-                .filter(own -> own.paused()
-                        && !own.withLocation(own.location()
-                                        .withKeyFile(theirs.location().keyFile()))
-                                .options()
-                                .equals(theirs.options()))
-                .ifPresent(own -> delete(own.id()));
+    public Location heirOf(JsonNode saved, @Nullable Location restored) {
+        Location given = inherited(saved, restored).location();
+        return ownAt(given).map(Schedule::location).orElse(given);
+    }
+
+    @Override
+    public String uriOf(JsonNode saved) {
+        return Json.MAPPER.convertValue(saved, Schedule.class).location().uri();
+    }
+
+    private Optional<Schedule> ownAt(Location location) {
+        return writingTo(location).filter(schedule -> !schedule.isInherited());
+    }
+
+    private static Schedule inherited(JsonNode saved, @Nullable Location restored) {
+        Schedule schedule = Json.MAPPER.convertValue(saved, Schedule.class);
+        if (restored != null && restored.keyFile() != null && restored.isSameCollection(schedule.location())) {
+            schedule = schedule.withLocation(schedule.location().withKeyFile(restored.keyFile()));
+        }
+        return schedule.unstarted(0);
     }
 
     @Override
@@ -146,8 +164,14 @@ final class ScheduleStore implements SavedSchedules {
     }
 
     @Override
-    public void standDown() {
-        all().forEach(schedule -> save(schedule.unstarted(schedule.id())));
+    public Changes standDown(Changes changes) {
+        all().forEach(schedule -> put(schedule.unstarted(schedule.id()), changes));
+        return changes;
+    }
+
+    @Override
+    public void pauseAll() {
+        all().stream().filter(schedule -> !schedule.paused()).forEach(schedule -> save(schedule.withPaused(true)));
     }
 
     /** How far a continuous schedule has come, by its rounds or by its jobs. */
@@ -210,13 +234,18 @@ final class ScheduleStore implements SavedSchedules {
         return dropped.noteReplaced(changes);
     }
 
+    /** For an operator, who is then reminded to replace it. */
     void delete(long id) {
-        Changes changes = confirm(id, term.leader().changes());
-        ReadBacks.forget(term, id, changes);
+        Changes changes = term.leader().changes();
+        Optional.ofNullable(find(id)).ifPresent(schedule -> dropped.awaitReplacement(schedule, changes));
+        delete(id, changes);
+    }
+
+    private void delete(long id, Changes changes) {
+        ReadBacks.forget(term, id, confirm(id, changes));
         Schedule schedule = find(id);
         if (schedule != null) {
             dropped.add(id, sightingOf(schedule), changes);
-            dropped.awaitReplacement(schedule, changes);
         }
         if (schedule != null && schedule.merges()) {
             proofsOf(id).forget(deleteMerge(id, changes));

@@ -104,8 +104,9 @@ public final class Scheduler {
         term.leader().addWarnings(view::warnings);
         Alterations alterations = new Alterations(
                 term, store, scheduler.held, scheduler.continuous, scheduler.merging, scheduler.pruning, lapses);
-        new ScheduleDesk(term, store, view, alterations, copies, scheduler.borrowed).open();
-        SwitchoverService.lead(term, coordinator);
+        new ScheduleDesk(term, store, view, alterations, copies, scheduler.borrowed, coordinator.relays()::isFollowing)
+                .open();
+        SwitchoverService.lead(term, coordinator, store);
         Succession.start(term, scheduler::collectionsInUse);
         return new SchedulesInRepair(coordinator, store, scheduler.continuous);
     }

@@ -12,15 +12,18 @@ import io.stillframe.backup.jobs.JobCoordinator;
 import io.stillframe.backup.jobs.Relays;
 import io.stillframe.backup.jobs.ledger.ClusterFence;
 import io.stillframe.backup.jobs.ledger.StandbyUsers;
+import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.switchover.SwitchoverCalls.BeginPass;
 import io.stillframe.backup.switchover.SwitchoverCalls.EndRelay;
+import io.stillframe.backup.switchover.SwitchoverCalls.Estate;
 import io.stillframe.backup.switchover.SwitchoverCalls.HoldSwitchover;
 import io.stillframe.backup.switchover.SwitchoverCalls.KeepRelayed;
 import io.stillframe.backup.switchover.SwitchoverCalls.MatchRanges;
 import io.stillframe.backup.switchover.SwitchoverCalls.OpenStandby;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOver;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOverSchedules;
+import io.stillframe.backup.work.Location;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branches;
 import io.stillframe.meta.Admin;
@@ -60,6 +63,7 @@ final class Arrivals {
 
     private final Term term;
     private final Loop loop;
+    private final SavedSchedules saved;
     private final Relays relays;
     private final ClusterFence fence;
     private final StandbyUsers users;
@@ -70,7 +74,8 @@ final class Arrivals {
     private boolean takingOver;
     private @Nullable String problem;
 
-    Arrivals(Term term, JobCoordinator coordinator) {
+    Arrivals(Term term, JobCoordinator coordinator, SavedSchedules saved) {
+        this.saved = saved;
         this.term = term;
         loop = term.cluster().loop();
         relays = coordinator.relays();
@@ -201,7 +206,11 @@ final class Arrivals {
         return (isPromoted ? users.inheritLate(given) : users.inherit(given)).thenCompose(_ -> {
             if (!isOf(table.get(KEY), call)) {
                 Arrival row = new Arrival(
-                        call.source(), call.asOf(), term.time(), call.estate().running(), false);
+                        call.source(),
+                        call.asOf(),
+                        term.time(),
+                        heirsOf(call.estate()).stream().map(Location::uri).toList(),
+                        false);
                 Changes changes = term.leader().changes().put(table, KEY, row);
                 if (isPromoted) {
                     changes.commit();
@@ -218,6 +227,15 @@ final class Arrivals {
             }
             return opened(call, loop.nanoTime());
         });
+    }
+
+    /** Where this cluster is to go on with the source's running schedules. It may have its own name for a collection. */
+    private List<Location> heirsOf(Estate estate) {
+        Relays.Standing standby = relays.standing();
+        return estate.configuration().schedules().stream()
+                .filter(schedule -> estate.running().contains(saved.uriOf(schedule)))
+                .map(schedule -> saved.heirOf(schedule, standby == null ? null : standby.collection()))
+                .toList();
     }
 
     private static boolean isOf(@Nullable Arrival row, OpenStandby call) {
@@ -289,7 +307,11 @@ final class Arrivals {
                 .findFirst()
                 .orElse(null);
         if (own == null) {
-            return completedFuture(true);
+            // An operator may have replaced it since.
+            return schedules.stream().anyMatch(schedule -> !schedule.paused())
+                    ? completedFuture(true)
+                    : Futures.failed(
+                            ErrorCode.ERR, "it has no schedule for " + owed + ". Run `schedule create --take-over`");
         }
         return term.cluster()
                 .callLeader(new ScheduleCalls.ResumeSchedule(own.schedule(), true, true))

@@ -11,10 +11,10 @@ import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
 import io.stillframe.backup.jobs.JobCoordinator;
 import io.stillframe.backup.jobs.Relays;
 import io.stillframe.backup.jobs.ledger.ClusterFence;
-import io.stillframe.backup.jobs.ledger.StandbyUsers;
 import io.stillframe.backup.jobs.state.BackupPlan;
 import io.stillframe.backup.jobs.state.Fork;
 import io.stillframe.backup.jobs.state.Job;
+import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.switchover.SwitchoverCalls.CommitMove;
 import io.stillframe.backup.switchover.SwitchoverCalls.Departure;
@@ -52,6 +52,7 @@ final class Departures {
 
     private final Term term;
     private final JobCoordinator coordinator;
+    private final SavedSchedules saved;
     private final ClusterFence fence;
     private final Supplier<List<String>> owed;
     private final MetaTable<Departure> table;
@@ -62,7 +63,8 @@ final class Departures {
     private long pausedNanos;
 
     /** {@code owed} gives the schedules that an earlier switchover has yet to resume here. */
-    Departures(Term term, JobCoordinator coordinator, Supplier<List<String>> owed) {
+    Departures(Term term, JobCoordinator coordinator, SavedSchedules saved, Supplier<List<String>> owed) {
+        this.saved = saved;
         this.term = term;
         this.coordinator = coordinator;
         this.owed = owed;
@@ -77,6 +79,23 @@ final class Departures {
         term.leader().handle(SaveLastWrites.class, this::save);
         term.leader().handle(FollowSuccessor.class, this::follow);
         term.leader().addWarnings(this::warnings);
+        noteProgress();
+    }
+
+    void tick() {
+        noteProgress();
+    }
+
+    private void noteProgress() {
+        term.leader().noteSwitchover(holdsPause() || unfinished() != null);
+    }
+
+    /** The move, from its commit until this cluster has begun to follow, by the command or by an operator's. */
+    private @Nullable Departure unfinished() {
+        Departure row = committed();
+        return row != null && row.pauseSeconds() == null && coordinator.relays().standing() == null && !fence.isErased()
+                ? row
+                : null;
     }
 
     boolean holdsPause() {
@@ -106,6 +125,7 @@ final class Departures {
                 .orElse(null);
     }
 
+    /** Its call passes through the loop that changes settings and users. So it has every change that a pause has not refused. */
     CompletableFuture<Estate> estate() {
         return schedules()
                 .thenApply(all -> new Estate(
@@ -130,6 +150,7 @@ final class Departures {
             fence.pause(call.to(), term.leader().changes().put(table, KEY, row));
             attempt = call.attempt();
             pausedNanos = term.cluster().loop().nanoTime();
+            noteProgress();
         }
         return fence.settled().thenCompose(_ -> term.cluster().now().thenCombine(estate(), Paused::new));
     }
@@ -181,29 +202,23 @@ final class Departures {
         if (row.pauseSeconds() != null) {
             return completedFuture(new Saving(true, 0));
         }
-        return new StandbyUsers(term.leader())
-                .doubt()
-                .thenCompose(_ -> schedules())
-                .thenCompose(all -> {
-                    List<ScheduleInfo> running =
-                            all.stream().filter(schedule -> !schedule.paused()).toList();
-                    List<CompletableFuture<Saving>> savings = new ArrayList<>();
-                    running.forEach(schedule -> savings.add(saveBy(schedule, row)));
-                    if (all.stream()
-                            .noneMatch(schedule ->
-                                    schedule.uri().equals(row.collection().uri()))) {
-                        usedByJobs(row.collection())
-                                .ifPresent(used -> savings.add(saveTo(used.uri(), used.keyFile(), row)));
-                    }
-                    return Futures.all(savings)
-                            .thenCompose(each -> call.giveUp() || each.stream().allMatch(Saving::done)
-                                    ? stopBackups(running, row).thenApply(_ -> new Saving(true, 0))
-                                    : completedFuture(new Saving(
-                                            false,
-                                            each.stream()
-                                                    .mapToLong(Saving::progress)
-                                                    .sum())));
-                });
+        return schedules().thenCompose(all -> {
+            List<ScheduleInfo> running =
+                    all.stream().filter(schedule -> !schedule.paused()).toList();
+            List<CompletableFuture<Saving>> savings = new ArrayList<>();
+            running.forEach(schedule -> savings.add(saveBy(schedule, row)));
+            if (all.stream()
+                    .noneMatch(
+                            schedule -> schedule.uri().equals(row.collection().uri()))) {
+                usedByJobs(row.collection()).ifPresent(used -> savings.add(saveTo(used.uri(), used.keyFile(), row)));
+            }
+            return Futures.all(savings)
+                    .thenCompose(each -> call.giveUp() || each.stream().allMatch(Saving::done)
+                            ? stopBackups(row).thenApply(_ -> new Saving(true, 0))
+                            : completedFuture(new Saving(
+                                    false,
+                                    each.stream().mapToLong(Saving::progress).sum())));
+        });
     }
 
     private CompletableFuture<Saving> saveBy(ScheduleInfo schedule, Departure row) {
@@ -228,19 +243,16 @@ final class Departures {
                         : new Saving(!Futures.isTransient(failure), 0));
     }
 
-    private CompletableFuture<?> stopBackups(List<ScheduleInfo> running, Departure row) {
+    private CompletableFuture<?> stopBackups(Departure row) {
         requireCommitted(row.lastWrite());
-        return Futures.all(running.stream()
-                        .map(schedule ->
-                                term.cluster().callLeader(new ScheduleCalls.PauseSchedule(schedule.schedule())))
-                        .toList())
-                .thenCompose(_ -> Futures.all(coordinator.unfinished().stream()
-                        .filter(job -> job.kind().isBackup() || job.kind() == JobKind.MERGE)
-                        // One that is publishing its manifest can no longer be cancelled, and need not be.
-                        .map(job -> term.cluster()
-                                .callLeader(new JobCalls.CancelJob(job.id()))
-                                .handle((_, _) -> true))
-                        .toList()));
+        saved.pauseAll();
+        return Futures.all(coordinator.unfinished().stream()
+                .filter(job -> job.kind().isBackup() || job.kind() == JobKind.MERGE)
+                // One that is publishing its manifest can no longer be cancelled, and need not be.
+                .map(job -> term.cluster()
+                        .callLeader(new JobCalls.CancelJob(job.id()))
+                        .handle((_, _) -> true))
+                .toList());
     }
 
     private CompletableFuture<Rejoined> follow(FollowSuccessor call) {
@@ -277,6 +289,7 @@ final class Departures {
                     row.lastWrite(),
                     call.pauseSeconds());
             term.leader().changes().put(table, KEY, finished).commit();
+            noteProgress();
             return new Rejoined(job.id(), false, call.pauseSeconds());
         });
     }

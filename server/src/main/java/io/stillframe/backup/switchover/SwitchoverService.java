@@ -4,6 +4,7 @@ import io.stillframe.backup.api.ChangeCalls;
 import io.stillframe.backup.jobs.JobCoordinator;
 import io.stillframe.backup.jobs.ledger.ClusterFence;
 import io.stillframe.backup.jobs.run.RestoreRanges;
+import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.switchover.SwitchoverCalls.BeginPass;
@@ -60,12 +61,12 @@ public final class SwitchoverService {
     private final Departures departures;
     private final Arrivals arrivals;
 
-    private SwitchoverService(Term term, JobCoordinator coordinator) {
+    private SwitchoverService(Term term, JobCoordinator coordinator, SavedSchedules schedules) {
         this.term = term;
         this.coordinator = coordinator;
         fence = coordinator.ledger().clusterFence();
-        arrivals = new Arrivals(term, coordinator);
-        departures = new Departures(term, coordinator, arrivals::owed);
+        arrivals = new Arrivals(term, coordinator, schedules);
+        departures = new Departures(term, coordinator, schedules, arrivals::owed);
     }
 
     /** Makes a node take the calls. The sender routes a request to its range's leader. */
@@ -92,8 +93,8 @@ public final class SwitchoverService {
     }
 
     /** Answers them until the term ends. */
-    public static void lead(Term term, JobCoordinator coordinator) {
-        SwitchoverService service = new SwitchoverService(term, coordinator);
+    public static void lead(Term term, JobCoordinator coordinator, SavedSchedules schedules) {
+        SwitchoverService service = new SwitchoverService(term, coordinator, schedules);
         term.leader().handle(DescribeSite.class, _ -> service.describe());
         service.departures.open();
         service.arrivals.open();
@@ -116,6 +117,7 @@ public final class SwitchoverService {
 
     /** No pause outlasts its purpose, whoever has died. */
     private void tick() {
+        departures.tick();
         arrivals.tick();
         if (fence.isPaused() && !departures.holdsPause() && !arrivals.holdsPause()) {
             fence.resume(term.leader().changes());

@@ -16,10 +16,12 @@ import io.stillframe.meta.calls.Internal;
 import io.stillframe.meta.placement.DirectoryEntry;
 import io.stillframe.meta.placement.SizeMap;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.UnsettledPeriod;
 import io.stillframe.range.MetaLease;
 import io.stillframe.runtime.Futures;
@@ -32,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +66,7 @@ final class JobLeader implements MetaLeader {
     private Supplier<@Nullable Double> backupLag = () -> null;
     private Supplier<@Nullable Double> unprovedAge = () -> null;
     private volatile long durableGcThreshold;
+    private volatile boolean isSwitchingOver = true;
 
     /** As the term began. Any thread may ask. */
     final boolean doubtsRetention;
@@ -158,8 +162,27 @@ final class JobLeader implements MetaLeader {
     }
 
     @Override
-    public CompletableFuture<?> inheritSettings(SortedMap<String, String> values, boolean forGood) {
-        return cluster.ask(() -> control.answerJob(new LeaderCalls.InheritSettings(values, forGood)));
+    public CompletableFuture<?> changeSettings(UnaryOperator<Settings> change) {
+        return cluster.ask(() -> control.answerJob(new LeaderCalls.ChangeSettings(change)));
+    }
+
+    /** Any thread may call it. It is final, since a repeat would soon succeed here, and still not reach the successor. */
+    @Override
+    public void requireNoSwitchover() {
+        FindSuccessor.Reply notice = settings().fence();
+        if (notice != null && notice.successor() != null && (notice.closedBecause() == null || isSwitchingOver)) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "nothing was changed, because this cluster is being switched over to cluster %s, at %s. Once that has ended, repeat the command on the cluster that serves"
+                            .formatted(
+                                    notice.successor().clusterId(),
+                                    String.join(",", notice.successor().addresses())));
+        }
+    }
+
+    @Override
+    public void noteSwitchover(boolean unfinished) {
+        isSwitchingOver = unfinished;
     }
 
     @Override

@@ -207,6 +207,10 @@ public final class Leader {
         return rows.changes().put(settingsTable, CURRENT, next).commit();
     }
 
+    void requireNoSwitchover() {
+        jobs.requireNoSwitchover();
+    }
+
     /** An operator's word on the retention also ends the hold of a repair. */
     CompletableFuture<?> set(String name, String value) {
         CompletableFuture<Void> changed = change(settings.with(name, value));

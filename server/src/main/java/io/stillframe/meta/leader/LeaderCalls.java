@@ -32,9 +32,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public final class LeaderCalls {
     private static final long LIST_GAP_NANOS_PER_REPLICA = 400_000;
 
     /** Goes only from one of the leader's loops to the other. */
-    record InheritSettings(SortedMap<String, String> values, boolean forGood) implements Call<Call.Ok> {}
+    record ChangeSettings(UnaryOperator<Settings> change) implements Call<Call.Ok> {}
 
     record NoteBranches(List<Branch> branches) implements Call<Call.Ok> {}
 
@@ -154,7 +154,7 @@ public final class LeaderCalls {
             return new Call.Ok();
         });
         leader.handle(Admin.SetSetting.class, this::set);
-        leader.handle(InheritSettings.class, this::inherit);
+        leader.handle(ChangeSettings.class, this::change);
         leader.handle(NoteBranches.class, this::note);
         leader.handle(NoteFence.class, call -> changeAndTell(leader.settings().withFence(call.notice())));
         leader.handle(Admin.SplitRanges.class, call -> leader.rangeCommands.split(call.keys()));
@@ -281,8 +281,8 @@ public final class LeaderCalls {
     }
 
     /** With no change to make, an earlier attempt's may still be on its way to the log. */
-    private CompletableFuture<Call.Ok> inherit(InheritSettings call) {
-        Settings next = leader.settings().inheriting(call.values(), call.forGood());
+    private CompletableFuture<Call.Ok> change(ChangeSettings call) {
+        Settings next = call.change().apply(leader.settings());
         CompletableFuture<Void> durable = next.equals(leader.settings())
                 ? leader.rows.settled()
                 : leader.change(next).thenCompose(_ -> nudgeAll());
@@ -290,6 +290,7 @@ public final class LeaderCalls {
     }
 
     private CompletableFuture<Admin.SettingInfo> set(Admin.SetSetting call) {
+        leader.requireNoSwitchover();
         if (Setting.named(call.name()) == Setting.RANGE_AUTO_SIZE && !cluster.has(Feature.GROWING_RANGES)) {
             throw Feature.GROWING_RANGES.refusal();
         }

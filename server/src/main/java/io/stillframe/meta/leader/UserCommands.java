@@ -92,6 +92,7 @@ final class UserCommands {
     }
 
     private CompletableFuture<UserChanged> set(SetUser call) {
+        leader.requireNoSwitchover();
         String name = new NamedUser(call.name()).name();
         if (User.REVOKED.equals(leader.settings().users().get(name))) {
             throw refusal("user " + name + " is revoked, and its old certificates would work again; use another name");
@@ -104,27 +105,28 @@ final class UserCommands {
     }
 
     private CompletableFuture<UserChanged> revoke(RevokeUser call) {
+        leader.requireNoSwitchover();
         String name = new NamedUser(call.name()).name();
         if (!leader.settings().users().containsKey(name)) {
-            throw refusal("there is no user " + name + "; see `stillframe user list`");
+            throw refusal("there is no user " + name
+                    + "; see `stillframe user list`. To bar a name that is not there, run `user set` for it first");
         }
         return change(leader.settings().withUser(name, User.REVOKED));
     }
 
     private CompletableFuture<UserChanged> changeAll(ChangeUsers call) {
-        Settings next = leader.settings();
-        SortedMap<String, User> wanted = new TreeMap<>(next.users());
+        SortedMap<String, User> present = leader.settings().users();
+        SortedMap<String, User> wanted = new TreeMap<>(present);
         call.change().accept(wanted);
-        boolean waits = call.alwaysWaits();
-        for (Map.Entry<String, User> user : wanted.entrySet()) {
-            User own = next.users().get(user.getKey());
-            if (!user.getValue().equals(own)) {
-                waits |= own == null
-                        || !own.withDoubt(false).equals(user.getValue().withDoubt(false));
-                next = next.withUser(user.getKey(), user.getValue());
-            }
-        }
-        if (waits) {
+        Settings next =
+                wanted.equals(present) ? leader.settings() : leader.settings().withUsers(wanted);
+        boolean changesRights = wanted.entrySet().stream().anyMatch(user -> {
+            User own = present.get(user.getKey());
+            return own == null
+                    ? !user.getValue().isShutOut()
+                    : !own.withDoubt(false).equals(user.getValue().withDoubt(false));
+        });
+        if (changesRights || call.alwaysWaits()) {
             return change(next);
         }
         return (next.equals(leader.settings()) ? CompletableFuture.allOf() : leader.change(next))

@@ -303,9 +303,8 @@ public final class ClusterFence {
         Closed closed = row().closed();
         return CompletableFuture.allOf(
                         beforeReopening.stream().map(Supplier::get).toArray(CompletableFuture[]::new))
-                // The leader that closed it may have died before it had noted the doubt.
-                .thenCompose(
-                        _ -> closed != null && closed.addresses() == null ? users.doubt() : CompletableFuture.allOf())
+                // The successor may have served and revoked anyone, even if this cluster never saw it open.
+                .thenCompose(_ -> closed != null ? users.doubt() : CompletableFuture.allOf())
                 .thenCompose(_ -> users.suspendDoubted())
                 .thenCompose(_ -> {
                     requireOwnKeys(store);

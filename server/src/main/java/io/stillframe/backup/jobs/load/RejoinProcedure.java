@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.format.RangeStarts;
+import io.stillframe.backup.jobs.ledger.Inheritance;
 import io.stillframe.backup.jobs.ledger.Ledger;
 import io.stillframe.backup.jobs.run.PhaseRun;
 import io.stillframe.backup.jobs.run.Procedure;
@@ -13,7 +14,6 @@ import io.stillframe.backup.jobs.state.Job;
 import io.stillframe.backup.jobs.state.Phase;
 import io.stillframe.backup.jobs.state.Rejoin;
 import io.stillframe.backup.jobs.state.RestorePlan;
-import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.work.Work;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  * that is done, giving up leaves the keys as they were. From then on the job is a plain standby. See journal/rejoin.md.
  */
 record RejoinProcedure(
-        RejoinPlanner planner, FencedLoad load, RollbackProcedure rollbacks, Ledger ledger, SavedSchedules schedules)
+        RejoinPlanner planner, FencedLoad load, RollbackProcedure rollbacks, Ledger ledger, Inheritance inheritance)
         implements Procedure {
 
     @Override
@@ -34,7 +34,9 @@ record RejoinProcedure(
             case FENCING -> closeAndFence(job, run);
             case WORKING -> {
                 run.waitFor(job.chain().isEmpty() ? "its keys to go back to the fork" : "every key to be compared");
-                yield load.load(job, run, token -> workOf(job, token)).thenApply(_ -> asStandby(job, run));
+                yield load.load(job, run, token -> workOf(job, token))
+                        .thenCompose(_ -> inheritance.standDown(run::isStopped))
+                        .thenApply(_ -> asStandby(job, run));
             }
             case ERASING, UNFENCING, FINISHING, FOLLOWING, ENDED -> rollbacks.step(job, run);
         };
@@ -69,7 +71,6 @@ record RejoinProcedure(
     /** Moving the baseline gives up the way back to the former keys. */
     private Job asStandby(Job job, PhaseRun run) {
         if (!run.isStopped()) {
-            schedules.standDown();
             ledger.noteSucceeded();
         }
         RestorePlan plan = job.restore();

@@ -1,7 +1,6 @@
 package io.stillframe.backup.jobs.load;
 
 import io.stillframe.archive.chain.Chain;
-import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.jobs.ledger.Inheritance;
 import io.stillframe.backup.jobs.ledger.Ledger;
 import io.stillframe.backup.jobs.ledger.ReadTimes;
@@ -77,9 +76,12 @@ final class RestorePlanner {
                         .thenCompose(_ -> collection.call(archive ->
                                 new Chosen(Strays.idOf(archive), RestoreSource.examine(archive, state, order, space)))))
                 .whenComplete((_, _) -> collection.close())
-                .thenCompose(chosen -> inherit(job, run, chosen.source())
+                .thenCompose(chosen -> learnOf(job, chosen.source())
                         .thenCompose(_ -> fences.check())
-                        .thenApply(now -> chosen.plan(closure(job.order(), fences.afterBackups(now)), job.following())))
+                        .thenCompose(now -> inheritance
+                                .begin(job, chosen.source().configuration(), run::isStopped)
+                                .thenApply(_ ->
+                                        chosen.plan(closure(job.order(), fences.afterBackups(now)), job.following()))))
                 .thenApply(plan -> job.with(plan).in(Phase.FENCING));
     }
 
@@ -94,15 +96,9 @@ final class RestorePlanner {
                                 () -> RestoreSource.divide(archive, job, nodes, bytesMax)));
     }
 
-    /** A standby may be of another size than its source, so it keeps its own settings until it is promoted. */
-    private CompletableFuture<?> inherit(Job job, PhaseRun run, RestoreSource source) {
-        boolean follows = job.order().mode() == RestoreMode.FOLLOW;
-        if (!run.isStopped() && job.order().restoresAllKeys() && (follows || ledger.isGated())) {
-            inheritance.expect(job, source.configuration());
-        }
+    private CompletableFuture<?> learnOf(Job job, RestoreSource source) {
         String cluster = source.chain().backups().getFirst().clusterId();
-        CompletableFuture<?> learnt = ledger.forks().learnOf(cluster, job.order(), source.configuration());
-        return follows ? learnt : learnt.thenCompose(_ -> inheritance.takeSettingsEarly(job));
+        return ledger.forks().learnOf(cluster, job.order(), source.configuration());
     }
 
     /**

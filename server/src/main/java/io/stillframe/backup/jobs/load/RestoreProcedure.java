@@ -41,7 +41,7 @@ public final class RestoreProcedure implements Procedure {
         rollbacks = new RollbackProcedure(planner, load);
         dryRuns = new DryRunProcedure(term, planner, load);
         rejoins = new RejoinProcedure(
-                new RejoinPlanner(term, store, ledger, inheritance), load, rollbacks, ledger, schedules);
+                new RejoinPlanner(term, store, ledger, inheritance), load, rollbacks, ledger, inheritance);
         online = new OnlineProcedure(term, store, planner, load, ledger, inheritance);
         online.answerNodes();
     }

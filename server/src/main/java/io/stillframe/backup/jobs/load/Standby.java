@@ -343,7 +343,7 @@ public final class Standby {
                 : job.with(job.restore()
                         .handedTo(handover.successor(), found.round().asOf()));
         if (!run.isStopped() && job.order().restoresAllKeys() && found.round().way() != Way.REVERSAL) {
-            inheritance.expect(job, found.configuration());
+            inheritance.follow(job, found.configuration());
         }
         return following.round() != null
                 ? completedFuture(next)

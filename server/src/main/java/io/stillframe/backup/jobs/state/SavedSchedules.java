@@ -2,6 +2,7 @@ package io.stillframe.backup.jobs.state;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.backup.work.Location;
+import io.stillframe.meta.Changes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,18 +29,25 @@ public interface SavedSchedules {
     /** The URIs of the schedules' second collections. */
     List<String> copies();
 
-    /** Another cluster makes the backups from now on, so each is as if it had been adopted: it holds no history, and copies nothing. */
-    void standDown();
+    /** Another cluster makes the backups from now on, so each is as if it had been inherited: it holds no history, and copies nothing. */
+    Changes standDown(Changes changes);
 
     /** Has the schedule compare its key and progress with its collection. */
     void doubt(long schedule);
 
     /**
-     * Adds another cluster's schedule, paused, unless its collection has one here. If that is the collection that was
-     * restored, it takes the key from where this cluster has it.
+     * Puts another cluster's schedules, paused, in place of all that are inherited or have stood down. One that an operator has made or
+     * resumed here stays, and keeps its collection. That of the restored collection takes the key from where this cluster has it.
+     * Safe to repeat.
      */
-    void adopt(JsonNode saved, Location restored);
+    void inherit(List<JsonNode> saved, Location restored);
 
-    /** Drops the paused schedule of the same collection if that cluster has altered it, so that the altered one can be adopted. */
-    void dropIfAltered(JsonNode saved);
+    /** Where and with which key this cluster would write in place of another's schedule, once it has inherited that. */
+    Location heirOf(JsonNode saved, @Nullable Location restored);
+
+    /** Where another cluster's schedule writes. */
+    String uriOf(JsonNode saved);
+
+    /** Pauses them all, and leaves their progress as it is. */
+    void pauseAll();
 }
