@@ -7,7 +7,9 @@ import io.stillframe.backup.jobs.state.Job;
 import io.stillframe.backup.jobs.state.JobStore;
 import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.jobs.state.Term;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Changes;
+import io.stillframe.meta.Cluster;
 import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.Setting;
@@ -48,6 +50,7 @@ public final class Inheritance {
     /** It holds until the cluster has opened again, which gives it a later {@code sourceSince}. */
     record StoodDown(long sourceSince) {}
 
+    private final Cluster cluster;
     private final JobStore store;
     private final Ledger ledger;
     private final MetaLeader leader;
@@ -58,6 +61,7 @@ public final class Inheritance {
     private final MetaTable<StoodDown> stoodDown;
 
     public Inheritance(Term term, JobStore store, SavedSchedules schedules, Ledger ledger) {
+        this.cluster = term.cluster();
         this.store = store;
         this.ledger = ledger;
         this.leader = term.leader();
@@ -124,9 +128,7 @@ public final class Inheritance {
         return CompletableFuture.allOf(leader.changeSettings(Settings::disowned), users.doubt())
                 .thenRun(() -> {
                     if (!isStopped.getAsBoolean() && !row.equals(stoodDown.get(KEY))) {
-                        schedules
-                                .standDown(leader.changes().put(stoodDown, KEY, row))
-                                .commit();
+                        schedules.standDown(note(stoodDown, KEY, row)).commit();
                     }
                 });
     }
@@ -166,8 +168,13 @@ public final class Inheritance {
             if (source != null) {
                 schedules.inherit(source.schedules(), restore.expectedCollection());
             }
-            return leader.changes().put(taken, key, true).commit();
+            return note(taken, key, true).commit();
         });
+    }
+
+    /** Version 0.8.0 leaves these rows alone, and they name what they are about. Beside an earlier one a step may be repeated. */
+    private <T> Changes note(MetaTable<T> table, String key, T row) {
+        return cluster.has(Feature.SWITCHOVER) ? leader.changes().put(table, key, row) : leader.changes();
     }
 
     /** Those that an online restore has left out so far. Safe to repeat. */
