@@ -43,7 +43,11 @@ public enum Feature {
 
     SCHEDULED_COPIES(Release.V0_8_0, "keeping a second copy on a schedule"),
 
-    SCHEDULE_POLICY(Release.V0_8_0, "a schedule with daily, weekly, monthly or yearly fulls, a copy or drills");
+    SCHEDULE_POLICY(Release.V0_8_0, "a schedule with daily, weekly, monthly or yearly fulls, a copy or drills"),
+
+    COLLECTION_CHECKS(Release.V0_8_1, "trying a standby's way to each collection before a switchover"),
+
+    SUCCESSORS_FULLS(Release.V0_8_1, "taking a standby that is behind a fork to the successor's full");
 
     private final int release;
     private final String description;
