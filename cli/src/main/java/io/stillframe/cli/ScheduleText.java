@@ -97,7 +97,7 @@ final class ScheduleText {
 
     private static String key(@Nullable String file, @Nullable String id) {
         if (file != null && KeySource.isOfCommand(file)) {
-            return id == null ? file : id + ", from each node's --key-command";
+            return id + ", from each node's --key-command";
         }
         return file == null ? "none" : id == null ? file : id + ", in " + file;
     }

@@ -186,6 +186,19 @@ class DrillCommandTest {
         assertThat(holds).isEmptyDirectory();
     }
 
+    @Test
+    void aKillJustAsTheFolderIsMadeLeavesNothing(@TempDir Path scratch) throws InterruptedException {
+        cli.json("backup", "create", "killed-early");
+        Process drill = cli.start("backup", "drill", "killed-early", "--scratch", scratch).process();
+        while (drill.isAlive() && scratch.toFile().list().length == 0) {
+            Thread.onSpinWait();
+        }
+
+        drill.destroyForcibly().waitFor();
+
+        Launcher.eventually("nothing is left", () -> scratch.toFile().list().length == 0);
+    }
+
     private static String failureOf(String... arguments) {
         Launcher.Outcome outcome = cli.run(Stream.concat(Stream.of("backup", "drill", "--json"), Stream.of(arguments))
                 .toArray());

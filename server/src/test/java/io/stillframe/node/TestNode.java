@@ -1,6 +1,7 @@
 package io.stillframe.node;
 
 import io.stillframe.access.Guard;
+import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.environment.Environment;
 import io.stillframe.environment.Knob;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ final class TestNode implements NodeConfig.Listener {
     /** Gets the node's memory before each start. */
     Consumer<NodeMemory> limitMemory = _ -> {};
 
+    Function<String, Destination> destinations;
     List<String> join;
     Node node;
     Guard guard;
@@ -50,11 +53,10 @@ final class TestNode implements NodeConfig.Listener {
 
     private final Simulator simulator;
     private final String zone;
-    private final MemoryDestination destination;
     SimProcess process;
 
     TestNode(Simulator simulator, int number, String zone, List<String> join, MemoryDestination destination) {
-        this.destination = destination;
+        destinations = _ -> destination;
         this.simulator = simulator;
         this.zone = zone;
         this.join = join;
@@ -104,7 +106,7 @@ final class TestNode implements NodeConfig.Listener {
                 join,
                 zone,
                 lostNodes,
-                _ -> destination,
+                destinations,
                 this,
                 singleNode,
                 release);

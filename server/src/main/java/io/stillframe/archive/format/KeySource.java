@@ -40,6 +40,11 @@ public final class KeySource {
         return PLACE_OF_COMMAND.matcher(place).matches();
     }
 
+    /** The id of the key that such a place names. Null for a file. */
+    public static @Nullable String idIn(String place) {
+        return isOfCommand(place) ? place.substring(OF_COMMAND.length()) : null;
+    }
+
     /** For a child of this process. */
     public @Nullable KeyCommand command() {
         return command;

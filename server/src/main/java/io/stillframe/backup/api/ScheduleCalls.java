@@ -2,6 +2,7 @@ package io.stillframe.backup.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.stillframe.archive.format.KeySource;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.Timestamp;
@@ -174,7 +175,7 @@ public final class ScheduleCalls {
      * @param running its unfinished jobs
      * @param missed why a backup that was due has not been made, until a later one succeeds
      * @param overdueSeconds for how long a backup later than all that can be restored has been due
-     * @param keyId that of the key which opens its collection, once that has been read
+     * @param keyId that of the key which opens its collection. A key file's is null until the collection has been read
      * @param options null from a leader of version 0.7.1
      */
     public record ScheduleInfo(
@@ -210,6 +211,9 @@ public final class ScheduleCalls {
 
             List<String> warnings) {
         public ScheduleInfo {
+            if (keyId == null && options != null && options.keyFile() != null) {
+                keyId = KeySource.idIn(options.keyFile());
+            }
             warnings = Objects.requireNonNullElse(warnings, List.of());
         }
     }

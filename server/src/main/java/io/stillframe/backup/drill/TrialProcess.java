@@ -14,11 +14,11 @@ import io.stillframe.protocol.StillframeException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Trial} in a process of its own. The process ends when its input is closed, and so when this one dies. The shell
- * around it then deletes its folder, however it has ended.
+ * around it makes its folder, and deletes that however it has ended.
  */
 public final class TrialProcess implements Trials.Running {
     public static final String FOLDER_PREFIX = "stillframe-drill-";
@@ -50,7 +50,7 @@ public final class TrialProcess implements Trials.Running {
                     + " exec nice -n 19 /bin/sh -c \"$0\" drill \"$@\"";
 
     private static final String CLEANING_UP =
-            "trap : HUP INT TERM PIPE; umask 077; ulimit -c 0; \"$1\" backup drill-nodes; rm -rf -- \"$2\"";
+            "trap : HUP INT TERM PIPE; umask 077; ulimit -c 0; mkdir -- \"$2\" || exit; \"$1\" backup drill-nodes; rm -rf -- \"$2\"";
 
     private static final String HEAP_BESIDE_A_NODE = "512m";
 
@@ -109,7 +109,7 @@ public final class TrialProcess implements Trials.Running {
 
     private static TrialProcess start(Order order, Path scratch) {
         try {
-            Path folder = Files.createTempDirectory(scratch.toAbsolutePath(), FOLDER_PREFIX);
+            Path folder = scratch.toAbsolutePath().resolve(FOLDER_PREFIX + UUID.randomUUID());
             ProcessBuilder builder = new ProcessBuilder(
                             "/bin/sh",
                             "-c",
