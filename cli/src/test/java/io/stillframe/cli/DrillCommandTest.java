@@ -189,7 +189,8 @@ class DrillCommandTest {
     @Test
     void aKillJustAsTheFolderIsMadeLeavesNothing(@TempDir Path scratch) throws InterruptedException {
         cli.json("backup", "create", "killed-early");
-        Process drill = cli.start("backup", "drill", "killed-early", "--scratch", scratch).process();
+        Process drill = cli.start("backup", "drill", "killed-early", "--scratch", scratch)
+                .process();
         while (drill.isAlive() && scratch.toFile().list().length == 0) {
             Thread.onSpinWait();
         }

@@ -94,6 +94,16 @@ public final class Roster {
                         && member.address().equals(former.address()));
     }
 
+    /** The nodes whose place this one has taken at its address. */
+    public List<Integer> replacedBy(int node) {
+        Member successor = members.get(node);
+        return members.values().stream()
+                .filter(member -> member.state() == NodeStatus.State.REPLACED)
+                .filter(member -> successor != null && member.address().equals(successor.address()))
+                .map(Member::id)
+                .toList();
+    }
+
     /** The nodes that may be running, by id. */
     public List<Integer> nodes() {
         return members.values().stream()

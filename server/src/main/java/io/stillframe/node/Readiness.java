@@ -2,6 +2,7 @@ package io.stillframe.node;
 
 import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.meta.agent.Agent;
 import io.stillframe.net.Connection.Role;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * It asks the peers themselves, since the metadata group is off the data path. Once the node counts, it asks no more,
  * or one node's failure would take all its peers out of a load balancer.
  *
+ * <p>A node that has taken another's address counts only once that one's replicas have been rebuilt.
+ *
  * <p>It must still hold a promise from some peer. Peers let a copy of its disk in only once theirs have lapsed.
  */
 final class Readiness {
@@ -45,13 +48,14 @@ final class Readiness {
     private final RangeHost ranges;
     private final PeerLinks links;
     private final BooleanSupplier diskIsFull;
+    private final boolean isNew;
     private final Loop loop;
     private final long startNanos;
     private volatile @Nullable String waitingFor = "its peers";
     private Duration pause = PAUSE;
     private boolean closed;
 
-    /** Call it on the control loop. A node that {@code isNew} has nothing to return to. */
+    /** Call it on the control loop. A node that {@code isNew} has nothing to return to, unless it replaces one. */
     Readiness(Agent agent, RangeHost ranges, PeerLinks links, BooleanSupplier diskIsFull, boolean isNew) {
         this.agent = agent;
         this.ranges = ranges;
@@ -60,7 +64,8 @@ final class Readiness {
         loop = agent.loop();
         startNanos = loop.nanoTime();
         agent.handle(AskLag.class, Role.NODE, this::answer);
-        if (isNew) {
+        this.isNew = isNew;
+        if (isNew && agent.predecessors().isEmpty()) {
             waitingFor = null;
         } else {
             // Until then it gives no vote, so a lease could not be handed over.
@@ -100,6 +105,9 @@ final class Readiness {
         }
         ranges.absences()
                 .thenCompose(absences -> ranges.replicas().thenComposeAsync(all -> findObstacle(absences, all), loop))
+                .thenComposeAsync(
+                        obstacle -> obstacle == null ? findUnrebuilt() : CompletableFuture.completedFuture(obstacle),
+                        loop)
                 .whenCompleteAsync(
                         (obstacle, failure) -> {
                             waitingFor = failure == null ? obstacle : Futures.messageOf(failure);
@@ -124,6 +132,21 @@ final class Readiness {
                         .toList())
                 .thenApply(obstacles ->
                         obstacles.stream().flatMap(List::stream).findFirst().orElse(null));
+    }
+
+    /** Only the metadata leader knows. Without it, a node that has run before does not wait for one that may be long rebuilt. */
+    private CompletableFuture<@Nullable String> findUnrebuilt() {
+        List<Integer> predecessors = agent.predecessors();
+        if (predecessors.isEmpty() || (!isNew && !agent.hasLeader())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return agent.callLeader(new Admin.GetStatus())
+                .<@Nullable String>thenApply(status -> predecessors.stream()
+                        .filter(id -> status.metaVoters().contains(id)
+                                || status.nodes().stream().anyMatch(node -> node.id() == id && node.replicas() > 0))
+                        .findFirst()
+                        .map(id -> "the replicas of node " + id + ", which it has replaced, to be rebuilt")
+                        .orElse(null));
     }
 
     /** Completes with the obstacle, or with nothing. */

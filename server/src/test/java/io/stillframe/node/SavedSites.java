@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.stillframe.storage.SavedFiles;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BorrowedId;
@@ -14,15 +13,16 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.backup.switchover.Switchover;
 import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
-import io.stillframe.client.ScanPage;
 import io.stillframe.protocol.Span;
 import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
+import io.stillframe.storage.SavedFiles;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -82,7 +82,8 @@ final class SavedSites implements AutoCloseable {
                 SavedFiles.copy(folder.resolve(site), zip.getPath(site));
             }
             for (Map.Entry<String, MemoryDestination> collection : sites.collections.entrySet()) {
-                for (Map.Entry<String, byte[]> file : collection.getValue().files().entrySet()) {
+                for (Map.Entry<String, byte[]> file :
+                        collection.getValue().files().entrySet()) {
                     Path path = zip.getPath(collection.getKey(), file.getKey());
                     Files.createDirectories(path.getParent());
                     Files.write(path, file.getValue());
@@ -148,7 +149,8 @@ final class SavedSites implements AutoCloseable {
     private TestNode start(Path folder, int number) throws IOException {
         DataDirectory directory = DataDirectory.open(folder.resolve("site-" + number), folder, MEMORY_BYTES);
         directories.add(directory);
-        TestNode node = new TestNode(world.simulator, number, "", List.of(TestNode.addressOf(number)), world.destination);
+        TestNode node =
+                new TestNode(world.simulator, number, "", List.of(TestNode.addressOf(number)), world.destination);
         node.destinations = collections::get;
         node.singleNode = true;
         world.nodes.add(node);

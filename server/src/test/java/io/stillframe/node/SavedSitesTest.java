@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.archive.Archive;
-import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.chain.Chain;
+import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobState;
@@ -62,9 +62,12 @@ class SavedSitesTest {
                 .orElseThrow();
 
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
-        assertThat(archive.deletions().pins().reasonFor(archive.list().getFirst().id()))
+        assertThat(archive.deletions()
+                        .pins()
+                        .reasonFor(archive.list().getFirst().id()))
                 .isEqualTo("the audit");
-        assertThat(stateOf(archive, archive.chain(borrowed.asOf(), borrowed.clusterId()))).isEqualTo(SavedSites.stateAfter(0));
+        assertThat(stateOf(archive, archive.chain(borrowed.asOf(), borrowed.clusterId())))
+                .isEqualTo(SavedSites.stateAfter(0));
         assertThat(newestOf(archive)).isEqualTo(SavedSites.stateAfter(1));
     }
 
@@ -124,7 +127,8 @@ class SavedSitesTest {
     private static Map<String, String> stateOf(Archive archive, Chain chain) {
         Map<String, String> found = new TreeMap<>();
         archive.scan(chain, Span.ALL)
-                .forEachRemaining(row -> found.put(new String(row.key().bytes(), UTF_8), new String(row.value(), UTF_8)));
+                .forEachRemaining(
+                        row -> found.put(new String(row.key().bytes(), UTF_8), new String(row.value(), UTF_8)));
         return found;
     }
 }

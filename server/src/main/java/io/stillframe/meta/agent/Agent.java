@@ -242,6 +242,11 @@ public final class Agent implements Cluster, AutoCloseable {
         jobs.close();
     }
 
+    /** The nodes whose place this one has taken at its address. */
+    public List<Integer> predecessors() {
+        return roster.replacedBy(nodeId());
+    }
+
     @Override
     public int nodeId() {
         return config.self().id();

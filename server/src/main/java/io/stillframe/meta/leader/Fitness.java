@@ -259,8 +259,10 @@ final class Fitness {
 
     /** For placement, a node that stays out of step is as good as dead. */
     Topology topology(Duration deadAfter, LeaseRamp ramp) {
+        Set<Integer> standIns = StandIns.toLeaveEmpty(members, directory);
         List<Topology.Node> nodes = members.topology(deadAfter, ramp).all().stream()
                 .map(node -> isFit(node.id()) ? node : unfit(node, deadAfter))
+                .map(node -> standIns.contains(node.id()) ? node.withoutRoom() : node)
                 .toList();
         return new Topology(
                 nodes, this::countedIfKnown, id -> !members.get(id).state().mayReturn());

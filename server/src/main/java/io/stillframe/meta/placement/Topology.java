@@ -50,6 +50,10 @@ public final class Topology {
             this(id, zone, live, leaving, takesReplicas, false, leasesMax, leasesKept);
         }
 
+        public Node withoutRoom() {
+            return new Node(id, zone, live, leaving, false, cramped || takesReplicas, leasesMax, leasesKept);
+        }
+
         /** Whether it is down, stopping, out of step, cut off or yet to be heard from, and has not been given up on. */
         boolean isAway() {
             return !leaving && !takesReplicas && !cramped;

@@ -19,7 +19,7 @@ import java.util.zip.CRC32C;
  * <ul>
  *   <li>It takes a record with a damaged length for a torn one, drops the later flushes, and deletes their tables.
  *   <li>It reads a record with a damaged type for ever.
- *   <li>It takes for damage a last write of which a power cut kept the length and not the bytes.
+ *   <li>It takes for damage a last write of which a power cut kept the length and not every sector.
  * </ul>
  *
  * <p>The file is cut into blocks, and a record has a checksum of four bytes, a length of two, a type and its content.
@@ -64,8 +64,7 @@ final class ManifestCheck {
                 if (Byte.toUnsignedInt(block.get(at + TYPE_AT)) > TYPE_MAX || isWholeAtAnotherLength(block, at)) {
                     throw new DamagedStoreException(path + " has a record with a wrong length or type", null);
                 }
-                long last = start + Math.min(end, block.limit()) - 1;
-                if (isZeroFrom(last - last % SECTOR_BYTES)) {
+                if (hasLostSector(block, at, Math.min(end, block.limit()))) {
                     file.truncate(start + at).force(true);
                 }
                 return;
@@ -73,14 +72,18 @@ final class ManifestCheck {
         }
     }
 
-    private boolean isZeroFrom(long offset) throws IOException {
-        for (long start = offset; start < file.size(); start += BLOCK_BYTES) {
-            ByteBuffer bytes = read(start);
-            if (!bytes.equals(ByteBuffer.allocate(bytes.limit()))) {
-                return false;
+    /**
+     * Whether some sector that the record reaches into has only zeros from the record's start on. Later records may be whole, since
+     * one append can hold several. If they were synced after all, the start finds a table missing, or the log too short.
+     */
+    private static boolean hasLostSector(ByteBuffer block, int record, int end) {
+        for (int from = record; from < end; from += SECTOR_BYTES - from % SECTOR_BYTES) {
+            int bytes = Math.min(SECTOR_BYTES - from % SECTOR_BYTES, block.limit() - from);
+            if (block.slice(from, bytes).equals(ByteBuffer.allocate(bytes))) {
+                return true;
             }
         }
-        return true;
+        return false;
     }
 
     private ByteBuffer read(long start) throws FailedReadException {
