@@ -1,5 +1,8 @@
 package io.stillframe.gateway;
 
+import io.stillframe.gateway.cuts.Finding;
+import io.stillframe.gateway.cuts.Holding;
+import io.stillframe.gateway.cuts.Writes;
 import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.gateway.cuts.Suspicion;
 import io.stillframe.gateway.cuts.Topic;
@@ -10,30 +13,29 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For one connection of a library that silently goes on after a break: leaves a trail of its transactions, and refuses
+ * For one connection of a library that may silently go on after a break: leaves a trail of its transactions, and refuses
  * what may be the rest of another connection's. Only the connection's loop uses it.
  */
 final class CutGuard {
-    /** The starts of the names that those libraries give. */
-    private static final List<String> LIBRARIES = List.of("lettuce", "ioredis", "iovalkey", "node-redis");
+    /** The starts of the names of the libraries that are known to fail a transaction whose connection breaks. */
+    private static final List<String> REPORT_BREAKS = List.of("jedis", "redis-py");
 
-    /** The others drop the rest of a MULTI that they sent in one piece, if some of its replies have come. */
-    private static final String RESENDS_ANY_TAIL = "lettuce";
+    /** Each of these casts doubt only on itself. All others count as one, so that names cannot fill the notes. */
+    private static final List<String> TOLD_APART = List.of("lettuce", "ioredis", "iovalkey", "node-redis", "glide");
+
+    /** It sends each command of a MULTI by itself, so one that comes in one piece is noted as open too. */
+    private static final String SENDS_PIECES = "lettuce";
 
     private static final long REFUSAL_NANOS = Duration.ofSeconds(5).toNanos();
-    private static final int WRITES_MAX = 1024;
 
     static final Reply CUT_EXEC = new Reply.Failure(
             ErrorCode.UNKNOWN,
@@ -47,87 +49,144 @@ final class CutGuard {
     private final Cuts cuts;
     private final Executor loop;
     private final String sender;
-    private final boolean resendsAnyTail;
+    private final boolean sendsPieces;
     private final Trails.Trail trail;
+    private final Writes writes;
     private final long greetedNanos;
 
     /** Until the connection has shown that it is not in the middle of such a transaction. */
     private final Map<Kind, Doubt> doubts = new EnumMap<>(Kind.class);
 
-    private final List<Integer> writes = new ArrayList<>(0);
-    private int overwritten;
     private int watchCount;
+    private @Nullable CompletableFuture<?> noteOfMulti;
     private @Nullable CompletableFuture<Reply> unansweredMulti;
+    private @Nullable Lookahead lookahead;
     private @Nullable Long refusedNanos;
 
-    private record Doubt(CompletableFuture<Suspicion> answer, boolean isSecondTry) {}
+    private final class Doubt {
+        final long era = cuts.era();
+        final boolean isSecondTry;
+        final Holding suspicion = cuts.newHolding();
+        final CompletableFuture<?> inquiry;
+        List<Finding.Witness> witnesses = List.of();
+
+        /** Whether the first write, or the first EXEC, may be a part of a transaction that has ended elsewhere. */
+        @Nullable
+        CompletableFuture<Boolean> repeats;
+
+        Doubt(Kind kind, boolean isSecondTry) {
+            this.isSecondTry = isSecondTry;
+            suspicion.set(Suspicion.UNLIMITED);
+            inquiry = cuts.inquire(new Topic(sender, kind))
+                    .thenAcceptAsync(
+                            finding -> {
+                                if (doubts.get(kind) == this) {
+                                    suspicion.set(finding.suspicion());
+                                    witnesses = finding.witnesses();
+                                }
+                            },
+                            loop);
+        }
+
+        boolean mayRepeat() {
+            return repeats != null && repeats.getNow(true);
+        }
+    }
 
     private CutGuard(Cuts cuts, Executor loop, String library, Bearer bearer) {
         this.cuts = cuts;
         this.loop = loop;
         sender = library + (bearer instanceof Bearer.NamedUser(String name) ? " user " + name : " role " + bearer);
-        resendsAnyTail = library.equals(RESENDS_ANY_TAIL);
+        sendsPieces = library.equals(SENDS_PIECES);
         trail = cuts.newTrail(sender);
+        writes = trail.writes();
         greetedNanos = cuts.nanoTime();
-        for (Kind kind : Kind.values()) {
-            doubts.put(kind, new Doubt(cuts.inquire(new Topic(sender, kind)), false));
-        }
+        inquire(Kind.WATCH, false);
+        inquire(Kind.MULTI, false);
     }
 
-    /** Null for a library that tells its program of a break. The inquiries begin now, beside the rest of the greeting. */
+    /** Null without a name, and for a library that reports a break. The inquiries begin now, beside the rest of the greeting. */
     static @Nullable CutGuard of(Cuts cuts, Executor loop, String libraryName, Bearer bearer) {
-        return LIBRARIES.stream()
-                .filter(libraryName.toLowerCase(Locale.ROOT)::startsWith)
-                .findAny()
-                .map(library -> new CutGuard(cuts, loop, library, bearer))
-                .orElse(null);
+        String name = libraryName.toLowerCase(Locale.ROOT);
+        if (name.isEmpty() || REPORT_BREAKS.stream().anyMatch(name::startsWith)) {
+            return null;
+        }
+        return new CutGuard(
+                cuts,
+                loop,
+                TOLD_APART.stream().filter(name::startsWith).findAny().orElse("other"),
+                bearer);
     }
 
     Trails.Trail trail() {
         return trail;
     }
 
+    @Nullable
+    Lookahead lookahead() {
+        return lookahead == null || lookahead.isOver() ? null : lookahead;
+    }
+
     boolean hasDoubts() {
-        if (!doubts.isEmpty() && refusedNanos == null && cuts.nanoTime() - greetedNanos > Cuts.MEMORY.toNanos()) {
-            doubts.clear();
-        }
         return !doubts.isEmpty();
     }
 
-    /** What must complete before the command can be judged, if anything. */
+    void expireDoubts() {
+        if (hasDoubts() && cuts.nanoTime() - greetedNanos > Cuts.MEMORY.toNanos() && !isRefusing()) {
+            endDoubts();
+        }
+    }
+
+    void endDoubts() {
+        endDoubt(Kind.WATCH);
+        endDoubtOfMulti();
+    }
+
+    /** What must complete before the command can be judged, if anything. It is asked again after each. */
     @Nullable
-    CompletableFuture<?> awaitedBy(Command command, boolean inMulti) {
+    CompletableFuture<?> awaitedBy(Command command, List<byte[]> words, boolean inMulti) {
+        if (command == Command.MULTI && !inMulti) {
+            // Its replies can be lost from any point on, so the note comes before the first, and before EXEC can run.
+            noteOfMulti = noteOfMulti == null ? noted(Kind.ENDED_MULTI) : noteOfMulti;
+            return noteOfMulti.isDone() ? null : noteOfMulti;
+        }
+        expireDoubts();
         Kind kind = inMulti ? Kind.WATCH : Kind.MULTI;
         Doubt doubt = doubts.get(kind);
         if (doubt == null || !(command == Command.EXEC || (!inMulti && command.access == Command.Access.WRITE))) {
             return null;
         }
-        if (doubt.answer.isCompletedExceptionally() && !doubt.isSecondTry) {
-            doubt = new Doubt(cuts.inquire(new Topic(sender, kind)), true);
-            doubts.put(kind, doubt);
+        if (doubt.repeats == null && doubt.era != cuts.era()) {
+            doubt = inquire(kind, false);
+        } else if (doubt.inquiry.isCompletedExceptionally() && !doubt.isSecondTry) {
+            doubt = inquire(kind, true);
         }
-        if (doubt.answer.isDone()) {
+        if (doubt.inquiry.isDone() && doubt.repeats == null && (inMulti || command != Command.EXEC)) {
+            doubt.repeats = inMulti ? repeatsMulti(doubt) : repeatsTail(doubt, Writes.hashOf(words));
+        }
+        CompletableFuture<?> awaited = doubt.repeats == null ? doubt.inquiry : doubt.repeats;
+        if (awaited.isDone()) {
             return null;
         }
         if (inMulti) {
             // Its client now waits for this node, and that silence must not pass for a break.
-            trail.end(writes, watchCount);
+            trail.end(watchCount, false);
         }
-        return doubt.answer;
+        return awaited;
     }
 
     /** Throws {@link Refusal} if it may be the rest of a MULTI. */
     void onWrite(List<byte[]> words, boolean inMulti) {
         if (inMulti) {
-            remember(words);
-        } else if (doubts.containsKey(Kind.MULTI)) {
-            Suspicion suspicion = suspicionOf(Kind.MULTI);
-            long nowNanos = cuts.nanoTime();
-            if (refusedNanos == null
-                    && (suspicion.unlimited() || suspicion.writes().contains(hashOf(words)))) {
-                refusedNanos = nowNanos;
+            trail.onWrite(Writes.hashOf(words));
+            return;
+        }
+        Doubt doubt = doubts.get(Kind.MULTI);
+        if (doubt != null) {
+            if (refusedNanos == null && doubt.mayRepeat()) {
+                refusedNanos = cuts.nanoTime();
             }
-            if (refusedNanos != null && nowNanos - refusedNanos < REFUSAL_NANOS) {
+            if (isRefusing()) {
                 throw new Refusal(ErrorCode.UNAVAILABLE, CUT_WRITE);
             }
             endDoubtOfMulti();
@@ -139,15 +198,23 @@ final class CutGuard {
         watchCount++;
         long serial = trail.serial();
         return transaction.watch(
-                keys, noted(Kind.WATCH), (timestamps, tag) -> trail.onWatched(serial, keys, timestamps, tag));
+                keys,
+                noted(Kind.WATCH, watchCount == 1 ? Kind.ENDED_WATCH : Kind.ENDED_WATCHES),
+                (timestamps, tag) -> trail.onWatched(serial, keys, timestamps, tag));
     }
 
     /** Its reply waits for the keepers, since a library sends again only what has not been answered. */
     RedisOperation multi(Transaction transaction) {
         endDoubtOfMulti();
+        CompletableFuture<?> note = noteOfMulti;
+        noteOfMulti = null;
+        if (note != null && note.isCompletedExceptionally()) {
+            transaction.giveUp();
+            return new RedisOperation.Answer(unavailable(note.exceptionNow()));
+        }
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         unansweredMulti = reply;
-        if (resendsAnyTail) {
+        if (sendsPieces) {
             noteMulti(transaction);
         }
         return reply.isDone()
@@ -165,7 +232,7 @@ final class CutGuard {
                 // Once its EXEC has come, the replies to both must agree.
                 if (failure != null && trail.serial() == serial) {
                     transaction.giveUp();
-                    reply.complete(new Reply.Failure(ErrorCode.UNAVAILABLE, Futures.messageOf(failure)));
+                    reply.complete(unavailable(failure));
                 }
                 reply.complete(Reply.OK);
             });
@@ -173,10 +240,10 @@ final class CutGuard {
     }
 
     RedisOperation exec(Transaction transaction) {
-        Suspicion suspicion = doubts.containsKey(Kind.WATCH) ? suspicionOf(Kind.WATCH) : Suspicion.NONE;
-        boolean mayLackAWatch =
-                !writes.isEmpty() && suspicion.writes().contains(Suspicion.hashUnder(watchCount, writes.getFirst()));
-        end(mayLackAWatch || suspicion.unlimited() ? List.of() : writes);
+        Doubt doubt = doubts.get(Kind.WATCH);
+        Suspicion suspicion = doubt == null ? Suspicion.NONE : doubt.suspicion.get();
+        boolean mayLackAWatch = doubt != null && doubt.mayRepeat();
+        end(mayLackAWatch || suspicion.unlimited());
         if (mayLackAWatch && !transaction.isAborted()) {
             return new RedisOperation.Answer(CUT_EXEC);
         }
@@ -188,35 +255,50 @@ final class CutGuard {
     /** For EXEC or DISCARD without MULTI. Returns whether that may have been on another connection. */
     boolean onStrayEnd() {
         Doubt doubt = doubts.get(Kind.MULTI);
-        boolean mayBeCut = doubt != null && !suspicionOf(Kind.MULTI).equals(Suspicion.NONE);
+        boolean mayBeCut = doubt != null
+                && (!doubt.suspicion.get().equals(Suspicion.NONE)
+                        || cuts.mayHaveEnded(doubt.witnesses, new Topic(sender, Kind.ENDED_MULTI)));
         if (mayBeCut) {
-            doubts.clear();
-            refusedNanos = null;
+            endDoubts();
         }
         return mayBeCut;
     }
 
     /** For DISCARD, and UNWATCH outside MULTI. */
     void discard() {
-        end(writes);
+        end(false);
     }
 
-    /** Keeps the first, and the last ones. */
-    private void remember(List<byte[]> words) {
-        if (writes.isEmpty() || (resendsAnyTail && writes.size() < WRITES_MAX)) {
-            writes.add(hashOf(words));
-        } else if (resendsAnyTail) {
-            overwritten = overwritten % (WRITES_MAX - 1) + 1;
-            writes.set(overwritten, hashOf(words));
+    private CompletableFuture<Boolean> repeatsMulti(Doubt doubt) {
+        Suspicion suspicion = doubt.suspicion.get();
+        if (writes.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
         }
+        return suspicion.writes().contains(writes.hashUnder(watchCount)) || (suspicion.unlimited() && watchCount == 0)
+                ? CompletableFuture.completedFuture(true)
+                : cuts.mayRepeatMulti(doubt.witnesses, sender, writes, watchCount);
     }
 
-    private void end(List<Integer> run) {
-        trail.end(run, watchCount);
+    /** Plain writes often equal those of some MULTI. So without a break to speak for it, a repeat must bring its EXEC. */
+    private CompletableFuture<Boolean> repeatsTail(Doubt doubt, long hash) {
+        Suspicion suspicion = doubt.suspicion.get();
+        if (suspicion.unlimited() || suspicion.writes().contains((int) hash)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> matches = cuts.mayRepeatWrite(doubt.witnesses, sender, hash);
+        if (!matches.getNow(true)) {
+            return matches;
+        }
+        Lookahead begun = new Lookahead(cuts, loop);
+        lookahead = begun;
+        return matches.thenComposeAsync(match -> match ? begun.findsStrayEnd() : begun.cancel(), loop);
+    }
+
+    private void end(boolean isRefused) {
+        trail.end(watchCount, isRefused);
+        trail.forgetWrites();
         watchCount = 0;
-        writes.clear();
-        overwritten = 0;
-        doubts.remove(Kind.WATCH);
+        endDoubt(Kind.WATCH);
         CompletableFuture<Reply> reply = unansweredMulti;
         unansweredMulti = null;
         if (reply != null) {
@@ -224,28 +306,39 @@ final class CutGuard {
         }
     }
 
-    private void endDoubtOfMulti() {
-        doubts.remove(Kind.MULTI);
-        refusedNanos = null;
+    private Doubt inquire(Kind kind, boolean isSecondTry) {
+        endDoubt(kind);
+        Doubt doubt = new Doubt(kind, isSecondTry);
+        doubts.put(kind, doubt);
+        return doubt;
     }
 
-    private CompletableFuture<?> noted(Kind kind) {
-        return trail.begin(kind) ? CompletableFuture.allOf() : cuts.note().whenCompleteAsync((_, _) -> {}, loop);
-    }
-
-    private Suspicion suspicionOf(Kind kind) {
-        Doubt doubt = doubts.get(kind);
-        return doubt != null && doubt.answer.state() == Future.State.SUCCESS
-                ? doubt.answer.resultNow()
-                : Suspicion.UNLIMITED;
-    }
-
-    private static int hashOf(List<byte[]> words) {
-        CRC32C hash = new CRC32C();
-        for (byte[] word : words) {
-            hash.update(word);
-            hash.update(word.length);
+    private void endDoubt(Kind kind) {
+        Doubt doubt = doubts.remove(kind);
+        if (doubt != null) {
+            doubt.suspicion.set(Suspicion.NONE);
         }
-        return (int) hash.getValue();
+    }
+
+    private void endDoubtOfMulti() {
+        endDoubt(Kind.MULTI);
+        refusedNanos = null;
+        if (lookahead != null) {
+            lookahead.giveUp();
+            lookahead = null;
+        }
+    }
+
+    private boolean isRefusing() {
+        return refusedNanos != null && cuts.nanoTime() - refusedNanos < REFUSAL_NANOS;
+    }
+
+    private CompletableFuture<?> noted(Kind... kinds) {
+        CompletableFuture<?> note = cuts.begin(trail, kinds);
+        return note == null ? CompletableFuture.allOf() : note.whenCompleteAsync((_, _) -> {}, loop);
+    }
+
+    private static Reply unavailable(Throwable failure) {
+        return new Reply.Failure(ErrorCode.UNAVAILABLE, Futures.messageOf(failure));
     }
 }

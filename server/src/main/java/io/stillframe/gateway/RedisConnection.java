@@ -53,8 +53,13 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private final RequestWatcher watcher;
     private final Future<?> stallChecks;
 
-    /** A request that cannot be interpreted yet. Nothing behind it is parsed meanwhile. */
+    /** A request that cannot be interpreted yet. Nothing behind it is parsed meanwhile, but for a {@link Lookahead}. */
     private @Nullable Frame waiting;
+
+    /** What has been parsed for that, and comes before {@link #unparsed}. */
+    private final ArrayDeque<Frame> ahead = new ArrayDeque<>(0);
+
+    private long aheadBytes;
 
     private long unsentBytes;
     private boolean pumpScheduled;
@@ -112,8 +117,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         stallChecks.cancel(false);
         scheduler.close();
-        session.onEnd(false);
-        session.giveUpTransaction();
+        session.onClosed();
         discardInput();
         reportHeldBytes();
     }
@@ -173,7 +177,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (stop != null && !takesCommands()) {
             stop.tookLast.complete(null);
         }
-        if (waiting != null || !unparsed.isEmpty() || !replies.isEmpty() || unsentBytes > 0) {
+        if (waiting != null || hasInput() || !replies.isEmpty() || unsentBytes > 0) {
             return;
         }
         if (!parser.isInsideRequest()) {
@@ -200,14 +204,16 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void startRequests() {
-        while (waiting == null && !unparsed.isEmpty() && takesCommands() && hasRoom()) {
-            Frame frame = parser.next(unparsed.getFirst());
-            if (!unparsed.getFirst().isReadable()) {
-                unparsed.removeFirst().release();
-            }
+        while (waiting == null && hasInput() && takesCommands() && hasRoom()) {
+            Frame frame = ahead.poll();
+            aheadBytes -= heldBytesOf(frame);
+            frame = frame == null ? parse() : frame;
             if (frame != null) {
                 startOrAwait(frame);
             }
+        }
+        if (waiting != null) {
+            lookAhead();
         }
         // A refusal leaves only after the replies before it, so those commands must not wait long either.
         if (memory.takeRefusedLarge()) {
@@ -216,12 +222,50 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (!takesCommands()) {
             discardInput();
         }
-        if (waiting != null || !unparsed.isEmpty()) {
+        if (waiting != null || hasInput()) {
             session.feeds().interrupt();
         }
         if (!inputEnded) {
             channel.config().setAutoRead(unparsed.isEmpty());
         }
+    }
+
+    private boolean hasInput() {
+        return !unparsed.isEmpty() || !ahead.isEmpty();
+    }
+
+    private @Nullable Frame parse() {
+        Frame frame = parser.next(unparsed.getFirst());
+        if (!unparsed.getFirst().isReadable()) {
+            unparsed.removeFirst().release();
+        }
+        return frame;
+    }
+
+    private void lookAhead() {
+        Lookahead lookahead = session.lookahead();
+        if (lookahead == null) {
+            return;
+        }
+        while (!lookahead.isOver() && !unparsed.isEmpty()) {
+            Frame frame = parse();
+            if (frame != null) {
+                ahead.add(frame);
+                aheadBytes += heldBytesOf(frame);
+                lookahead.onRequest(frame, aheadBytes);
+                if (memory.gather(aheadBytes) != null) {
+                    lookahead.giveUp();
+                }
+            }
+        }
+        lookahead.onPause(parser.isInsideRequest());
+        if (inputEnded) {
+            lookahead.giveUp();
+        }
+    }
+
+    private static long heldBytesOf(@Nullable Frame frame) {
+        return frame instanceof Frame.Words request ? request.heldBytes() : 0;
     }
 
     private boolean hasRoom() {
@@ -256,8 +300,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             checksWithTransaction = 0;
         }
         // EXEC takes over what its transaction held.
-        long heldBytes = Math.max(0, transactionBytes - session.heldBytes())
-                + (frame instanceof Frame.Words words ? words.heldBytes() : 0);
+        long heldBytes = Math.max(0, transactionBytes - session.heldBytes()) + heldBytesOf(frame);
         ReplyQueue.Slot slot = replies.add(session.encoder(), heldBytes);
         if (operation instanceof RedisOperation.Answer(Reply reply)) {
             complete(slot, affordable(operation, 0, reply));
@@ -335,9 +378,10 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     private void checkForStall() {
         session.feeds().dropUnclaimed();
+        session.tidy();
         reportHeldBytes();
         // While input is waiting to be parsed, the delay is ours and not the client's.
-        checksWithoutRequest = parser.isInsideRequest() && unparsed.isEmpty() ? checksWithoutRequest + 1 : 0;
+        checksWithoutRequest = parser.isInsideRequest() && !hasInput() ? checksWithoutRequest + 1 : 0;
         checksWithoutSend = unsentBytes > 0 ? checksWithoutSend + 1 : 0;
         checksWithTransaction = session.heldBytes() > ConnectionMemory.TINY_BYTES ? checksWithTransaction + 1 : 0;
         if (checksWithTransaction > CHECKS_PER_STALL_TIMEOUT && memory.isScarce(session.heldBytes())) {
@@ -354,6 +398,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     private void discardInput() {
         waiting = null;
+        ahead.clear();
+        aheadBytes = 0;
         unparsed.forEach(ByteBuf::release);
         unparsed.clear();
     }
@@ -368,7 +414,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             socketBytes += input.capacity();
         }
         long replyBytes = replies.replyBytes() + session.feeds().heldBytes();
-        long waitingBytes = waiting instanceof Frame.Words request ? request.heldBytes() : 0;
+        long waitingBytes = heldBytesOf(waiting) + aheadBytes;
         memory.report(parser.heldBytes() + session.heldBytes() + waitingBytes, replyBytes, socketBytes);
     }
 }

@@ -101,11 +101,35 @@ final class RedisSession {
     /** What must complete before the request can be interpreted, if anything. */
     @Nullable
     CompletableFuture<?> awaitedBy(Frame frame) {
-        if (guard == null || !guard.hasDoubts() || !(frame instanceof Frame.Words request)) {
+        // Once it has no doubts, only MULTI can wait.
+        if (guard == null
+                || !(frame instanceof Frame.Words request)
+                || (request.words().size() > 1 && !guard.hasDoubts())) {
             return null;
         }
         Command command = Command.find(new Arguments(request.words()).keyword());
-        return command == null ? null : guard.awaitedBy(command, transaction.isOpen());
+        return command == null ? null : guard.awaitedBy(command, request.words(), transaction.isOpen());
+    }
+
+    /** Not null while a request that is held back depends on those behind it. */
+    @Nullable
+    Lookahead lookahead() {
+        return guard == null ? null : guard.lookahead();
+    }
+
+    /** Frees what an idle connection no longer needs. */
+    void tidy() {
+        if (guard != null) {
+            guard.expireDoubts();
+        }
+    }
+
+    void onClosed() {
+        onEnd(false);
+        giveUpTransaction();
+        if (guard != null) {
+            guard.endDoubts();
+        }
     }
 
     /** No request is held back, and all that can be interpreted for now has been. */
@@ -124,7 +148,7 @@ final class RedisSession {
         }
     }
 
-    /** No more commands will come. With {@code agreed}, the client gets every reply. */
+    /** No more commands will come. With {@code agreed}, every reply has been sent, or will be. */
     void onEnd(boolean agreed) {
         if (guard != null) {
             guard.trail().close(agreed);
@@ -354,6 +378,9 @@ final class RedisSession {
     }
 
     private RedisOperation quit() {
+        if (guard != null) {
+            guard.trail().onQuit();
+        }
         forgetTransaction();
         onEnd(true);
         return end(Reply.OK);

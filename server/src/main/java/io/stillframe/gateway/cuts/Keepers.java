@@ -1,5 +1,7 @@
 package io.stillframe.gateway.cuts;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
 import io.stillframe.environment.Feature;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
@@ -44,6 +46,28 @@ final class Keepers {
             }
         }));
         return tally.result;
+    }
+
+    /** The newest note of each process. */
+    CompletableFuture<List<Note>> fetchNotes() {
+        return callMajority(new Notebook.FetchNotes(), Notebook.Notes::isNew).thenApply(answers -> {
+            Map<Long, Note> byRun = new LinkedHashMap<>();
+            for (Notebook.Notes answer : answers) {
+                answer.notes().forEach(note -> byRun.merge(note.run(), note, Keepers::newer));
+            }
+            return List.copyOf(byRun.values());
+        });
+    }
+
+    /** One that was read from a disk may be older or newer than any other. */
+    private static Note newer(Note one, Note other) {
+        if (one.sequence() != Note.UNORDERED && other.sequence() != Note.UNORDERED) {
+            return one.sequence() > other.sequence() ? one : other;
+        }
+        List<Topic> both =
+                Stream.concat(one.topics().stream(), other.topics().stream()).toList();
+        return new Note(
+                one.node(), one.run(), Note.UNORDERED, both, one.prints() == null ? other.prints() : one.prints());
     }
 
     /** The zones take turns, so that the loss of one leaves a majority. */

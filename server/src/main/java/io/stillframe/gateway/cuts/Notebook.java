@@ -1,5 +1,7 @@
 package io.stillframe.gateway.cuts;
 
+import io.stillframe.flow.MemoryBudget;
+import org.jspecify.annotations.Nullable;
 import io.stillframe.environment.Feature;
 import io.stillframe.meta.Cluster;
 import io.stillframe.net.Connection.Role;
@@ -16,6 +18,11 @@ final class Notebook {
     /** A topic that comes back within this time costs no write. */
     private static final long SETTLING_NANOS = Duration.ofSeconds(5).toNanos();
 
+    /** All notes are written whenever one changes. */
+    private static final long PRINT_BYTES_MAX = 8 << 20;
+
+    private static final byte[] WITHHELD = {};
+
     /** With {@code isLast}, the node is stopping. */
     record KeepNote(Note note, boolean isLast) implements Call<Call.Ok> {}
 
@@ -26,6 +33,7 @@ final class Notebook {
 
     private static final class Entry {
         Note note;
+        byte @Nullable [] prints;
         long heardNanos;
         long changedNanos;
 
@@ -35,7 +43,7 @@ final class Notebook {
         CompletableFuture<?> saved = CompletableFuture.allOf();
 
         Entry(Note note, List<Topic> onDisk, long heardNanos) {
-            this.note = note;
+            this.note = withoutPrints(note);
             this.onDisk = onDisk;
             this.heardNanos = heardNanos;
             changedNanos = heardNanos;
@@ -43,17 +51,23 @@ final class Notebook {
     }
 
     private final Cluster cluster;
+    private final MemoryBudget budget;
     private final Rounds<Call.Ok> saves;
     private final Map<Long, Entry> byRun = new LinkedHashMap<>();
+    private long printBytes;
 
-    Notebook(Cluster cluster, NoteStore store) {
+    Notebook(Cluster cluster, NoteStore store, MemoryBudget budget) {
         this.cluster = cluster;
+        this.budget = budget;
         long startNanos = cluster.loop().nanoTime();
         saves = new Rounds<>(() -> store.save(toSave()).thenApply(_ -> new Call.Ok()));
-        CompletableFuture<Void> loaded = store.load()
-                .thenAccept(notes -> notes.forEach(note -> byRun.put(
-                        note.run(),
-                        new Entry(note, note.topics(), cluster.loop().nanoTime()))));
+        CompletableFuture<Void> loaded = store.load().thenAccept(notes -> {
+            for (Note note : notes) {
+                Entry entry = new Entry(note, note.topics(), cluster.loop().nanoTime());
+                byRun.put(note.run(), entry);
+                setPrints(entry, note.prints());
+            }
+        });
         cluster.handle(KeepNote.class, Role.NODE, call -> loaded.thenCompose(_ -> keep(call)));
         cluster.handle(
                 FetchNotes.class,
@@ -63,12 +77,21 @@ final class Notebook {
                         cluster.loop().nanoTime() - startNanos < Cuts.MEMORY.toNanos())));
     }
 
+    /** Those that the process left when it stopped, if they are here. */
+    byte @Nullable [] printsOf(long run) {
+        Entry entry = byRun.get(run);
+        return entry == null ? null : entry.prints;
+    }
+
     /** A node that no longer renews its note is gone, and a minute later so is the doubt about its transactions. */
     void tidy() {
         long nowNanos = cluster.loop().nanoTime();
         for (Entry entry : List.copyOf(byRun.values())) {
-            if (nowNanos - entry.heardNanos > Cuts.MEMORY.toNanos()) {
+            // A former source's note comes before the opening, and is needed for a minute after it.
+            int minutes = entry.note.node() == Note.FORMER_SOURCE ? 2 : 1;
+            if (nowNanos - entry.heardNanos > minutes * Cuts.MEMORY.toNanos()) {
                 byRun.remove(entry.note.run());
+                setPrints(entry, null);
                 setOnDisk(entry, List.of());
             } else if (nowNanos - entry.changedNanos > SETTLING_NANOS) {
                 setOnDisk(entry, entry.note.topics());
@@ -84,8 +107,13 @@ final class Notebook {
             if (!entry.note.topics().equals(note.topics())) {
                 entry.changedNanos = nowNanos;
             }
-            entry.note = note;
+            entry.note = withoutPrints(note);
             entry.heardNanos = nowNanos;
+            setPrints(entry, note.prints());
+            if (note.prints() != null) {
+                // So that it is saved even if its topics are the same.
+                entry.onDisk = List.of();
+            }
             setOnDisk(
                     entry,
                     call.isLast()
@@ -95,6 +123,26 @@ final class Notebook {
                                     .toList());
         }
         return entry.saved.thenApply(_ -> new Call.Ok());
+    }
+
+    /** Without room for them, any transaction passes for a repeat. */
+    private void setPrints(Entry entry, byte @Nullable [] prints) {
+        if (entry.prints != null) {
+            budget.release(entry.prints.length);
+            printBytes -= entry.prints.length;
+            entry.prints = null;
+        }
+        if (prints != null
+                && printBytes + prints.length <= PRINT_BYTES_MAX
+                && budget.heldBytes() + prints.length <= budget.limitBytes()) {
+            budget.take(prints.length);
+            printBytes += prints.length;
+            entry.prints = prints;
+        }
+    }
+
+    private static Note withoutPrints(Note note) {
+        return note.prints() == null ? note : note.withPrints(WITHHELD);
     }
 
     private void setOnDisk(Entry entry, List<Topic> topics) {
@@ -108,7 +156,7 @@ final class Notebook {
     private List<Note> toSave() {
         return byRun.values().stream()
                 .filter(entry -> !entry.onDisk.isEmpty())
-                .map(entry -> new Note(entry.note.node(), entry.note.run(), Note.UNORDERED, entry.onDisk))
+                .map(entry -> new Note(entry.note.node(), entry.note.run(), Note.UNORDERED, entry.onDisk, entry.prints))
                 .toList();
     }
 }

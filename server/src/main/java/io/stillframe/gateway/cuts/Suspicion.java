@@ -1,5 +1,7 @@
 package io.stillframe.gateway.cuts;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.stillframe.protocol.Key;
 import java.util.List;
 
@@ -8,7 +10,7 @@ import java.util.List;
  *
  * @param unlimited whether it may be anything, as when a node has died
  * @param watches of transactions that have had no EXEC
- * @param writes hashes of the commands of transactions whose EXEC came, but whose replies may not have arrived
+ * @param writes hashes of the commands of transactions whose EXEC came just before a break
  */
 public record Suspicion(boolean unlimited, List<Watch> watches, List<Integer> writes) {
     public static final Suspicion NONE = new Suspicion(false, List.of(), List.of());
@@ -20,15 +22,17 @@ public record Suspicion(boolean unlimited, List<Watch> watches, List<Integer> wr
     /** A key, the timestamp after which it must have no version, and the tag that history must still have. */
     public record Watch(Key key, long since, int historyTag) {}
 
-    /** Stands for a transaction with this first write, and this many WATCH commands before it. */
-    public static int hashUnder(int watchCount, int firstWrite) {
-        return firstWrite + watchCount;
-    }
-
-    /** A library sends commands again at once, so of too many writes the later ones are kept. */
+    /** Of too many writes the later ones are kept. The others are known only by their {@link Prints}. */
     static Suspicion ofAll(List<Suspicion> parts) {
-        List<Watch> watches =
-                parts.stream().flatMap(part -> part.watches.stream()).distinct().toList();
+        record Watched(Key key, int historyTag) {}
+        Map<Watched, Watch> earliest = new LinkedHashMap<>();
+        for (Suspicion part : parts) {
+            part.watches.forEach(watch -> earliest.merge(
+                    new Watched(watch.key, watch.historyTag),
+                    watch,
+                    (one, other) -> one.since <= other.since ? one : other));
+        }
+        List<Watch> watches = List.copyOf(earliest.values());
         if (watches.size() > WATCHES_MAX || parts.stream().anyMatch(Suspicion::unlimited)) {
             return UNLIMITED;
         }

@@ -1,5 +1,11 @@
 package io.stillframe.gateway.cuts;
 
+import java.util.Iterator;
+import java.util.function.IntUnaryOperator;
+import io.stillframe.flow.MemoryBudget;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import io.stillframe.gateway.cuts.Topic.Kind;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
@@ -9,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -20,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Trails {
     /**
      * A transaction that is silent for so long may have a connection that is broken at the client's end only. And for so long
-     * after its last reply, that reply may still be lost.
+     * after its last reply, a break has probably lost that reply.
      */
     static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -34,26 +39,41 @@ public final class Trails {
     private static final long CUT_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final int KEY_BYTES_MAX = 1 << 10;
-    private static final int WRITES_MAX = 1024;
+
+    /** The limit on connections pays for watches up to this size. */
+    private static final int FREE_BYTES = 4 << 10;
+
+    private static final int RECENT_PRINTS_MAX = 16;
 
     private record Cut(Topic topic, long period) {}
 
     private final LongSupplier clock;
+    private final MemoryBudget suspicions;
+    private final Prints prints;
     private final Set<Trail> trails = new LinkedHashSet<>();
-    private final Map<Cut, Suspicion> cuts = new LinkedHashMap<>();
+    private final Map<Cut, Holding> cuts = new LinkedHashMap<>();
+    private final Map<Topic, Long> endedNanos = new LinkedHashMap<>();
     private final Set<Topic> noted = new LinkedHashSet<>();
     private long notedNanos;
 
-    Trails(LongSupplier clock) {
+    Trails(LongSupplier clock, MemoryBudget ofSuspicions, MemoryBudget ofPrints) {
         this.clock = clock;
+        suspicions = ofSuspicions;
+        prints = new Prints(ofPrints);
     }
 
-    /** One connection's transaction, and those before it whose replies may not have arrived. */
+    /** One connection's transaction, and those that have just ended there. */
     public final class Trail {
         private final String sender;
-        private final Set<Kind> open = new LinkedHashSet<>(0);
-        private final Map<Kind, SequencedSet<Integer>> ended = new LinkedHashMap<>(0);
-        private Suspicion watches = Suspicion.NONE;
+        private final Writes writes;
+        private final Set<Kind> open = EnumSet.noneOf(Kind.class);
+        private final Map<Kind, int[]> ended = new EnumMap<>(Kind.class);
+        private final Holding watches = newHolding();
+
+        /** Prints that stay out of the filters while it lingers, since a QUIT may yet take them back. */
+        private final long[] recent = new long[RECENT_PRINTS_MAX];
+
+        private int recentCount;
         private long serial;
         private volatile long heardNanos;
         private volatile boolean unanswered;
@@ -61,19 +81,28 @@ public final class Trails {
 
         Trail(String sender) {
             this.sender = sender;
+            writes = new Writes(sender);
         }
 
-        /** Returns whether the keepers already have a note of it. */
-        public boolean begin(Kind kind) {
+        public Writes writes() {
+            return writes;
+        }
+
+        /** Returns whether the keepers already have a note of each. */
+        boolean begin(Kind... kinds) {
             synchronized (Trails.this) {
-                if (!unanswered) {
-                    // A client that begins another has had its replies.
+                if (!unanswered && !kinds[0].isEnded()) {
+                    // Its client has probably had the replies, so from here on only the prints speak for them.
                     ended.clear();
                 }
-                open.add(kind);
                 trails.add(this);
                 onInput();
-                return noted.contains(new Topic(sender, kind)) && heardNanos - notedNanos < NOTE_VALID_NANOS;
+                boolean isNoted = heardNanos - notedNanos < NOTE_VALID_NANOS;
+                for (Kind kind : kinds) {
+                    open.add(kind);
+                    isNoted &= noted.contains(new Topic(sender, kind));
+                }
+                return isNoted;
             }
         }
 
@@ -86,7 +115,7 @@ public final class Trails {
         public void onWatched(long ofSerial, List<Key> keys, long @Nullable [] timestamps, int historyTag) {
             synchronized (Trails.this) {
                 if (ofSerial == serial) {
-                    watches = Suspicion.ofAll(List.of(watches, suspicionOf(keys, timestamps, historyTag)));
+                    watches.set(Suspicion.ofAll(List.of(watches.get(), suspicionOf(keys, timestamps, historyTag))));
                 }
             }
         }
@@ -95,26 +124,49 @@ public final class Trails {
             heardNanos = clock.getAsLong();
         }
 
-        /** Takes the hashes of its writes. The first shows a transaction that is sent again with fewer WATCH commands. */
-        public void end(List<Integer> writes, int watchCount) {
+        /** Takes the hash of a write inside MULTI. */
+        public void onWrite(long hash) {
+            if (writes.isFull()) {
+                synchronized (Trails.this) {
+                    printWrites(Writes.HELD_MAX / 2, clock.getAsLong());
+                }
+                writes.dropOldest(Writes.HELD_MAX / 2);
+            }
+            writes.add(hash);
+        }
+
+        /** Its EXEC, DISCARD or UNWATCH has come. One that {@code isRefused} is no reason to refuse its retry. */
+        public void end(int watchCount, boolean isRefused) {
             synchronized (Trails.this) {
+                long nowNanos = clock.getAsLong();
+                int held = isRefused ? 0 : writes.held();
+                int fewerMax = writes.isEmpty() ? 0 : watchCount;
                 for (Kind kind : open) {
-                    SequencedSet<Integer> known = ended.computeIfAbsent(kind, _ -> new LinkedHashSet<>());
-                    if (kind == Kind.MULTI) {
-                        writes.forEach(known::addLast);
-                    } else if (!writes.isEmpty()) {
-                        IntStream.range(0, Math.min(watchCount, WRITES_MAX))
-                                .forEach(fewer -> known.addLast(Suspicion.hashUnder(fewer, writes.getFirst())));
+                    switch (kind) {
+                        case MULTI -> list(kind, held, place -> (int) writes.get(place));
+                        case WATCH -> list(kind, isRefused ? 0 : fewerMax, writes::hashUnder);
+                        case ENDED_MULTI -> printWrites(writes.held(), nowNanos);
+                        case ENDED_WATCH -> {
+                            for (int fewer = 0; fewer < fewerMax; fewer++) {
+                                print(writes.printUnder(fewer), nowNanos);
+                            }
+                        }
+                        case ENDED_WATCHES -> {}
                     }
-                    while (known.size() > WRITES_MAX) {
-                        known.removeFirst();
+                    if (kind.isEnded()) {
+                        endedNanos.put(new Topic(sender, kind), nowNanos);
                     }
                     unanswered = true;
                 }
                 open.clear();
-                watches = Suspicion.NONE;
+                watches.set(Suspicion.NONE);
                 serial++;
             }
+        }
+
+        /** Readies it for the next transaction, once the last has been judged. */
+        public void forgetWrites() {
+            writes.clear();
         }
 
         /** The socket has taken every reply. */
@@ -125,7 +177,14 @@ public final class Trails {
             }
         }
 
-        /** With {@code agreed}, it ends by QUIT or by a graceful stop, and no reply is lost. */
+        /** A client that quits after its last reply has left does not come back for it. */
+        public void onQuit() {
+            synchronized (Trails.this) {
+                recentCount = unanswered ? recentCount : 0;
+            }
+        }
+
+        /** With {@code agreed}, it ends by QUIT or by a graceful stop, so that a lost reply is unlikely. */
         public void close(boolean agreed) {
             synchronized (Trails.this) {
                 long nowNanos = clock.getAsLong();
@@ -133,17 +192,57 @@ public final class Trails {
                     Suspicion left =
                             Suspicion.ofAll(List.of(ifOpen(kind), agreed ? Suspicion.NONE : ifEnded(kind, nowNanos)));
                     if (!left.equals(Suspicion.NONE)) {
-                        cuts.merge(
+                        Holding cut = cuts.computeIfAbsent(
                                 new Cut(new Topic(sender, kind), Math.floorDiv(nowNanos, CUT_PERIOD_NANOS)),
-                                left,
-                                (earlier, _) -> Suspicion.ofAll(List.of(earlier, left)));
+                                _ -> new Holding(suspicions, 0));
+                        cut.set(Suspicion.ofAll(List.of(cut.get(), left)));
                     }
                 }
                 trails.remove(this);
                 open.clear();
-                ended.clear();
+                watches.set(Suspicion.NONE);
+                settle(nowNanos);
                 serial++;
             }
+        }
+
+        private void list(Kind kind, int count, IntUnaryOperator hashAt) {
+            int[] earlier = ended.getOrDefault(kind, new int[0]);
+            int added = Math.min(count, Writes.HELD_MAX);
+            int kept = Math.min(earlier.length, Writes.HELD_MAX - added);
+            int[] hashes = Arrays.copyOfRange(earlier, earlier.length - kept, earlier.length + added);
+            for (int place = 0; place < added; place++) {
+                hashes[kept + place] = hashAt.applyAsInt(place);
+            }
+            ended.put(kind, hashes);
+        }
+
+        private void printWrites(int count, long nowNanos) {
+            for (int place = 0; place < count; place++) {
+                print(Prints.ofWrite(sender, writes.get(place)), nowNanos);
+            }
+        }
+
+        private void print(long print, long nowNanos) {
+            if (recentCount == recent.length) {
+                filePrints(nowNanos);
+            }
+            recent[recentCount++] = print;
+        }
+
+        private void filePrints(long nowNanos) {
+            while (recentCount > 0) {
+                prints.add(recent[--recentCount], nowNanos);
+            }
+        }
+
+        private void settle(long nowNanos) {
+            filePrints(nowNanos);
+            ended.clear();
+        }
+
+        private boolean has(long print) {
+            return Arrays.stream(recent, 0, recentCount).anyMatch(own -> own == print);
         }
 
         private List<Kind> kindsAt(long nowNanos) {
@@ -157,17 +256,17 @@ public final class Trails {
         }
 
         private Suspicion ifOpen(Kind kind) {
-            if (!open.contains(kind)) {
+            if (!open.contains(kind) || kind.isEnded()) {
                 return Suspicion.NONE;
             }
-            return kind == Kind.WATCH ? watches : Suspicion.UNLIMITED;
+            return kind == Kind.WATCH ? watches.get() : Suspicion.UNLIMITED;
         }
 
         private Suspicion ifEnded(Kind kind, long nowNanos) {
-            SequencedSet<Integer> writes = ended.get(kind);
-            return writes == null || !lingers(nowNanos)
+            int[] hashes = ended.get(kind);
+            return hashes == null || !lingers(nowNanos)
                     ? Suspicion.NONE
-                    : new Suspicion(false, List.of(), List.copyOf(writes));
+                    : new Suspicion(false, List.of(), IntStream.of(hashes).boxed().toList());
         }
 
         private boolean isOpenOn(Topic topic, long nowNanos) {
@@ -205,7 +304,7 @@ public final class Trails {
                     return null;
                 }
                 List<Suspicion> parts = new ArrayList<>();
-                cuts.forEach((cut, left) -> parts.add(cut.topic.equals(topic) ? left : Suspicion.NONE));
+                cuts.forEach((cut, left) -> parts.add(cut.topic.equals(topic) ? left.get() : Suspicion.NONE));
                 suspects.forEach(suspect -> parts.add(suspect.trail.ifOpen(topic.kind())));
                 // A plain write often equals one that a live connection has just made inside a MULTI.
                 if (topic.kind() == Kind.WATCH) {
@@ -218,18 +317,38 @@ public final class Trails {
         }
     }
 
+    /** For what one connection keeps. */
+    Holding newHolding() {
+        return new Holding(suspicions, FREE_BYTES);
+    }
+
+    /** Whether such a transaction has ended here within a minute. */
+    synchronized boolean hasEnded(Topic topic) {
+        return endedNanos.containsKey(topic);
+    }
+
+    synchronized boolean mayHave(long print) {
+        return prints.mayHave(print) || trails.stream().anyMatch(trail -> trail.has(print));
+    }
+
+    /** What a stopping node leaves to the keepers, or null if no transaction has ended within a minute. */
+    synchronized byte @Nullable [] summaryOfPrints() {
+        long nowNanos = clock.getAsLong();
+        trails.forEach(trail -> trail.filePrints(nowNanos));
+        return endedNanos.isEmpty() ? null : prints.summary();
+    }
+
     /**
      * The topics for the next note. Any others count as not noted from now on.
      *
-     * @param isLast whether nobody will be able to ask for details. Replies that may have been lost are then too slight a reason
+     * @param isLast whether nobody will be able to ask for details. Replies that may have been lost are then left to the prints
      */
     synchronized List<Topic> topics(boolean isLast) {
         long nowNanos = clock.getAsLong();
-        cuts.keySet().removeIf(cut -> nowNanos - (cut.period + 1) * CUT_PERIOD_NANOS > Cuts.MEMORY.toNanos());
-        trails.removeIf(trail -> trail.open.isEmpty() && !trail.lingers(nowNanos));
-        Set<Topic> topics = new LinkedHashSet<>();
+        expire(nowNanos);
+        Set<Topic> topics = new LinkedHashSet<>(endedNanos.keySet());
         cuts.forEach((cut, left) -> {
-            if (!isLast || left.unlimited() || !left.watches().isEmpty()) {
+            if (!isLast || left.get().unlimited() || !left.get().watches().isEmpty()) {
                 topics.add(cut.topic);
             }
         });
@@ -245,6 +364,28 @@ public final class Trails {
     synchronized void onNoted(List<Topic> topics, long sentNanos) {
         noted.addAll(topics);
         notedNanos = sentNanos;
+    }
+
+    private void expire(long nowNanos) {
+        for (Cut cut : List.copyOf(cuts.keySet())) {
+            if (nowNanos - (cut.period + 1) * CUT_PERIOD_NANOS > Cuts.MEMORY.toNanos()) {
+                cuts.computeIfPresent(cut, (_, left) -> {
+                    left.set(Suspicion.NONE);
+                    return null;
+                });
+            }
+        }
+        for (Iterator<Trail> all = trails.iterator(); all.hasNext(); ) {
+            Trail trail = all.next();
+            if (!trail.lingers(nowNanos)) {
+                trail.settle(nowNanos);
+                if (trail.open.isEmpty()) {
+                    all.remove();
+                }
+            }
+        }
+        endedNanos.values().removeIf(nanos -> nowNanos - nanos > Cuts.MEMORY.toNanos() + SILENCE_NANOS);
+        prints.expire(nowNanos);
     }
 
     private static Suspicion suspicionOf(List<Key> keys, long @Nullable [] timestamps, int historyTag) {
