@@ -59,11 +59,13 @@ public final class ImportFile {
                 requireNoRowAbove(header, start, declared.headerLine());
                 header.notes().forEach(listener::onNote);
                 long lineEnds = new CsvFormat(header, declared.spaces()).read(in, sorter);
-                if (isPipe && !counted.isAtLineEnd) {
+                if (declared.rows() != null && !counted.isAtLineEnd) {
                     sorter.awaitAll();
                     throw BadInput.at(
                             lineEnds + 1,
-                            "the pipe ends inside it, so the program before it may have failed. If the line is whole, save the text and import that file");
+                            isPipe
+                                    ? "the pipe ends inside it, so the program before it may have failed. If the line is whole, save the text and import that file"
+                                    : "it has no line end, so it may have been cut short. If it is whole, add one, or leave out --rows");
                 }
             } else {
                 requireJson(start);

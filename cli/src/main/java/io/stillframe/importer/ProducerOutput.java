@@ -7,11 +7,25 @@ import java.lang.ProcessBuilder.Redirect;
 
 /** What a shell command prints. It ends only if the command has succeeded, and else fails in place of ending. */
 public final class ProducerOutput extends InputStream {
+    /**
+     * The JDK closes the pipe when its child ends, whoever still writes, so {@code cat} keeps that child until the last writer has
+     * gone. A plain shell would hide the failure of all but the last program of a pipeline or a list, and even {@code -e} hides
+     * those in substitutions and in the background. Status 141 is that of a program whose reader has had enough.
+     */
+    private static final String WRAPPER = """
+            failed=0
+            trap 'failed=1' USR1
+            bash -E -e -o pipefail -c '
+              trap "((\\$? == 141 || BASH_SUBSHELL == 0)) || kill -USR1 $PPID" ERR
+              trap "for job in \\$(jobs -p); do wait \\$job || exit \\$?; done" EXIT
+              eval "set --; $1"' bash "$1" | cat || exit
+            exit $failed
+            """;
+
     private final Process process;
 
-    /** A plain shell would hide the failure of all but the last program of a pipeline or a list. */
     public ProducerOutput(String command) throws IOException {
-        process = new ProcessBuilder("bash", "-e", "-o", "pipefail", "-c", command)
+        process = new ProcessBuilder("bash", "-o", "pipefail", "-c", WRAPPER, "bash", command)
                 .redirectInput(Redirect.INHERIT)
                 .redirectError(Redirect.INHERIT)
                 .start();

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import io.stillframe.backup.api.RowFormat;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.mvcc.VersionView;
@@ -154,7 +156,16 @@ class ImportFileTest implements ImportFile.Listener {
     }
 
     @Test
-    void soIsOneWhoseWriterDiesBetweenTwoRows() {
+    void soIsAFileWhoseRowsAreCounted() throws IOException {
+        String cut = "key,value\na,100000\nb,25";
+        assertThat(read(cut)).hasSize(2);
+        rowCount = 2L;
+        assertThatThrownBy(() -> read(cut)).hasMessageStartingWith("line 3: it has no line end");
+        assertThat(read(cut + "0000\n")).hasSize(2);
+    }
+
+    @Test
+    void soIsAPipeWhoseWriterDiesBetweenTwoRows() {
         isPipe = true;
         assertThatThrownBy(() -> read("key,value\na,1\n")).hasMessageContainingAll("--run", "--rows");
         rowCount = 2L;
@@ -171,6 +182,31 @@ class ImportFileTest implements ImportFile.Listener {
                 SortedRows rows = sort(good)) {
             assertThat(rowsIn(rows, rows.span())).containsExactly(row("a", "1"));
             assertThatThrownBy(() -> sort(bad)).hasMessageStartingWith("the command ended with status 3");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "echo a,1 > >(sleep 1; cat)",
+                "(sleep 1; echo a,1) &",
+                "head -1 <(yes a,1)",
+                "echo \"a,$(grep -c x /dev/null >/dev/null || echo 1)\"",
+                "set +e; false; echo a,1 # it's whole"
+            })
+    void itGoesOnUntilItsLastWriterHasEnded(String rest) throws IOException {
+        try (var output = new ProducerOutput("echo key,value; " + rest)) {
+            // The JDK closes the pipe of a child that has ended only while nobody is reading.
+            LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+            assertThat(new String(output.readAllBytes(), UTF_8)).isEqualTo("key,value\na,1\n");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cat <(%s)", "echo \"$(%s)\"", "true > >(%s)", "(sleep 0.2; %s) &"})
+    void aFailureInASubstitutionOrInTheBackgroundCountsToo(String around) throws IOException {
+        try (var output = new ProducerOutput("echo key,value; " + around.formatted("sh -c 'echo a,1; exit 3'"))) {
+            assertThatThrownBy(() -> sort(output)).hasMessageStartingWith("the command ended with status");
         }
     }
 
