@@ -2,10 +2,8 @@ package io.stillframe.client;
 
 import io.stillframe.protocol.Key;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +17,11 @@ final class KeyQueues {
 
     private final Map<Key, Place> lastByKey = new HashMap<>();
 
-    /** The increments that stand in no queue, oldest first. Their order matters only to writes that do more than add. */
-    private final Map<Key, SequencedSet<Place>> looseByKey = new HashMap<>();
+    /** The increments that stand in no queue, by serial. Their order matters only to writes that do more than add. */
+    private final Map<Key, NavigableMap<Long, Place>> looseByKey = new HashMap<>();
+
+    /** How often a place has been examined. It must grow only in step with the number of places. */
+    long examined;
 
     /** What one write has to do with one key. */
     static final class Place {
@@ -85,7 +86,7 @@ final class KeyQueues {
         }
         place.loose = write.crossesGroups && onlyAdds && !(atAnchor && place.barrier != null);
         if (place.loose) {
-            looseByKey.computeIfAbsent(key, unused -> new LinkedHashSet<>()).add(place);
+            looseByKey.computeIfAbsent(key, unused -> new TreeMap<>()).put(write.serial, place);
             return place;
         }
         if (last != null) {
@@ -105,6 +106,7 @@ final class KeyQueues {
     /** An earlier write of the place's key that must finish before this one is sent, or null. */
     @Nullable
     WriteOperation<?> blockerOf(Place place) {
+        examined++;
         if (place.loose) {
             Place barrier = place.unfinishedBarrier();
             return barrier == null ? null : barrier.write;
@@ -112,9 +114,11 @@ final class KeyQueues {
         if (place.earlier != null && !(place.atAnchor && place.earlier.atAnchor)) {
             return place.earlier.write;
         }
-        SequencedSet<Place> loose = place.onlyAdds || looseByKey.isEmpty() ? null : looseByKey.get(place.key);
-        if (loose != null && loose.getFirst().write.serial < place.write.serial) {
-            return loose.getFirst().write;
+        NavigableMap<Long, Place> loose = place.onlyAdds || looseByKey.isEmpty() ? null : looseByKey.get(place.key);
+        // The newest tends to finish last. Each of the others would wake this write in vain.
+        Map.Entry<Long, Place> newest = loose == null ? null : loose.lowerEntry(place.write.serial);
+        if (newest != null) {
+            return newest.getValue().write;
         }
         return place.transactionAheadBy(PLACES_BEHIND_TRANSACTION);
     }
@@ -125,7 +129,7 @@ final class KeyQueues {
         place.unfinishedBarrier();
         if (place.loose) {
             looseByKey.computeIfPresent(place.key, (unused, loose) -> {
-                loose.remove(place);
+                loose.remove(place.write.serial);
                 return loose.isEmpty() ? null : loose;
             });
             return;

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>> {
     private static final long[] NOTHING = {};
     private static final long NOT_ISSUED = -1;
+    private static final int NOWHERE = -1;
 
     /** A write expires early by this share of its time, so that its retry suits a node that seems a little behind. */
     private static final int MARGIN_ONE_IN = 10;
@@ -70,6 +71,15 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
     private State state = State.FOLLOWING;
     private boolean inBacklog;
     private @Nullable List<WriteOperation<?>> blocking;
+
+    /**
+     * The places that last blocked it and last held it back, and the first that may follow a write. Each search goes on from
+     * there, since a wide write is woken for every one of its keys.
+     */
+    private int blockedAt;
+
+    private int heldAt = NOWHERE;
+    private int followsAt;
 
     /** It gets these with its first attempt. */
     private Session.@Nullable Lane lane;
@@ -185,18 +195,26 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     @Override
     boolean isHeldBack() {
-        if (asking || isBlocked()) {
+        if (asking || (state == State.FOLLOWING && heldAt != NOWHERE && cannotFollowFrom(heldAt)) || isBlocked()) {
             return true;
         }
-        // It can name only writes of its own lane, so it waits while those before it are in several.
+        if (!cannotFollowFrom(0)) {
+            return false;
+        }
+        state = state == State.ALONE ? State.FOLLOWING : state;
+        return true;
+    }
+
+    /** It can name only leading writes of its own lane, so it waits while those before it are in several. */
+    private boolean cannotFollowFrom(int first) {
         Session.Lane followed = followedLane();
-        for (KeyQueues.Place place : places) {
-            if (place.earlier != null
-                    && (place.earlier.write.state != State.LEADING || place.earlier.write.lane != followed)) {
-                state = state == State.ALONE ? State.FOLLOWING : state;
+        for (heldAt = first; heldAt < places.size(); heldAt++) {
+            KeyQueues.Place earlier = places.get(heldAt).earlier;
+            if (earlier != null && (earlier.write.state != State.LEADING || earlier.write.lane != followed)) {
                 return true;
             }
         }
+        heldAt = NOWHERE;
         return false;
     }
 
@@ -248,8 +266,10 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
 
     private boolean isBlocked() {
         for (int i = 0; i < places.size() && state != State.BLOCKED; i++) {
-            WriteOperation<?> blocker = session.queues.blockerOf(places.get(i));
-            if (blocker != null) {
+            WriteOperation<?> blocker = session.queues.blockerOf(places.get(blockedAt));
+            if (blocker == null) {
+                blockedAt = (blockedAt + 1) % places.size();
+            } else {
                 blocker.block(this);
             }
         }
@@ -293,9 +313,10 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
     }
 
     private Session.@Nullable Lane followedLane() {
-        for (KeyQueues.Place place : places) {
-            if (place.earlier != null) {
-                return place.earlier.write.lane;
+        for (; followsAt < places.size(); followsAt++) {
+            KeyQueues.Place earlier = places.get(followsAt).earlier;
+            if (earlier != null) {
+                return earlier.write.lane;
             }
         }
         return null;
