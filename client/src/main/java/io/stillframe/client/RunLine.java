@@ -1,11 +1,11 @@
 package io.stillframe.client;
 
+import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import io.stillframe.runtime.Loop;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**

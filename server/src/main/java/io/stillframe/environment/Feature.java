@@ -47,7 +47,10 @@ public enum Feature {
 
     COLLECTION_CHECKS(Release.V0_8_1, "trying a standby's way to each collection before a switchover"),
 
-    SUCCESSORS_FULLS(Release.V0_8_1, "taking a standby that is behind a fork to the successor's full");
+    SUCCESSORS_FULLS(Release.V0_8_1, "taking a standby that is behind a fork to the successor's full"),
+
+    TRANSACTION_PRINTS(
+            Release.V0_8_1, "knowing a Redis transaction again at another node, long after its reply was lost");
 
     private final int release;
     private final String description;

@@ -1,13 +1,13 @@
 package io.stillframe.gateway;
 
+import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.gateway.cuts.Finding;
 import io.stillframe.gateway.cuts.Holding;
-import io.stillframe.gateway.cuts.Writes;
-import io.stillframe.gateway.cuts.Cuts;
 import io.stillframe.gateway.cuts.Suspicion;
 import io.stillframe.gateway.cuts.Topic;
 import io.stillframe.gateway.cuts.Topic.Kind;
 import io.stillframe.gateway.cuts.Trails;
+import io.stillframe.gateway.cuts.Writes;
 import io.stillframe.net.Bearer;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;

@@ -47,7 +47,7 @@ final class GatewayState {
         long percent = commands.limitBytes() / 100;
         scanCommand = new ScanCommand(5 * percent);
         ofWriters = new CommandBudgets(
-                commands.branch("small commands", 17 * percent), commands.branch("large commands", (65 - Cuts.PERCENT_OF_COMMANDS) * percent));
+                commands.branch("small commands", 17 * percent), commands.branch("large commands", 65 * percent));
         ofReaders = new CommandBudgets(
                 commands.branch("readers' small commands", 5 * percent),
                 commands.branch("readers' large commands", 8 * percent));

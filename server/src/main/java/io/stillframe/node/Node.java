@@ -93,7 +93,7 @@ public final class Node implements Watch.Host, Self, OwnNode {
         Environment environment = config.environment();
         loop = environment.newLoop("control");
         files = new NodeFiles(config.disk(), environment.newWorkers("files", 1), loop);
-        cuts = new Cuts(loop);
+        cuts = new Cuts(loop, environment.memory());
         server = new RpcServer(environment, this, guard, watcher.requests());
         loop.repeat(RpcServer.REVIEW_PERIOD, server::reviewBacklogs);
         caller = new RpcCaller(environment, loop, this);
@@ -420,6 +420,7 @@ public final class Node implements Watch.Host, Self, OwnNode {
                 started.agent(),
                 open.roster(),
                 new NoteFile(files, config.disk()),
+                open.ranges().timelines().clock()::now,
                 config.environment().newRandom().nextLong());
         services.complete(started);
         Futures.withTimeout(loop, started.agent().firstNews(), FIRST_CONTACT_TIMEOUT, "finding the metadata leader")

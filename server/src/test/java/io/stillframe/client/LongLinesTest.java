@@ -27,7 +27,8 @@ class LongLinesTest extends ModelTestBase {
         Transaction run = ended(KEY);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long beforeBytes = threads.getCurrentThreadAllocatedBytes();
-        List<RunLine.Place> line = IntStream.range(0, COUNT).mapToObj(_ -> join(run)).toList();
+        List<RunLine.Place> line =
+                IntStream.range(0, COUNT).mapToObj(_ -> join(run)).toList();
 
         assertThat((threads.getCurrentThreadAllocatedBytes() - beforeBytes) / COUNT)
                 .isLessThan(4096);
@@ -58,7 +59,9 @@ class LongLinesTest extends ModelTestBase {
     void debitsBehindCreditsAreNotWokenByEach() {
         for (int i = 0; i < COUNT; i++) {
             writes.add(client.write(new Write(
-                    List.of(), List.of(new Step.Increment(Key.of("payer" + i), -1), new Step.Increment(KEY, 1)), false)));
+                    List.of(),
+                    List.of(new Step.Increment(Key.of("payer" + i), -1), new Step.Increment(KEY, 1)),
+                    false)));
         }
         for (int i = 0; i < COUNT; i++) {
             writes.add(client.write(new Write(

@@ -12,6 +12,8 @@ import io.stillframe.runtime.Loop;
 import io.stillframe.sim.SimProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Libraries that replace a broken connection silently, and send the rest of a transaction on the new one. */
 class CutTransactionTest {
+    private static final String[] DEBIT = {"MULTI", "SET balance 90", "EXEC"};
+
     private TestCluster cluster;
     private SimProcess program;
     private TestNode first;
@@ -202,7 +206,7 @@ class CutTransactionTest {
         form(cut == Cut.ONLY_NODE_RESTARTED ? 1 : 3);
         Link link = new Link(first, "Lettuce");
         link.ask("WATCH balance", "MULTI", "INCR balance", "EXEC");
-        cluster.runFor(Duration.ofSeconds(7));
+        cluster.runFor(Duration.ofSeconds(67));
         new Link(first, "jedis").ask("WATCH balance", "MULTI");
         new Link(first, "ioredis").ask("MULTI", "INCR balance", "EXEC");
         TestNode node = make(cut, link);
@@ -214,8 +218,130 @@ class CutTransactionTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void norForPlainWritesOrWatchedTransactionsSoonAfterTheSameOnes(Cut cut) {
+        form(cut == Cut.ONLY_NODE_RESTARTED ? 1 : 3);
+        Link link = new Link(first, "Lettuce");
+        link.ask("WATCH balance", "MULTI", "INCR balance", "EXEC");
+        cluster.runFor(Duration.ofSeconds(7));
+
+        Link next = new Link(make(cut, link), "Lettuce");
+
+        assertThat(next.ask("INCR balance", "EXISTS balance", "INCR balance")).isEqualTo(":103");
+        assertThat(next.ask("WATCH balance", "MULTI", "INCR balance", "EXEC")).isEqualTo("*1");
+    }
+
     @Test
-    void norBesideTransactionsThatGoOnOrWhoseKeysAreUnchanged() {
+    void norForAConnectionForEachTransactionOrTheSameOneTwice() {
+        form(3);
+        for (int round = 0; round < 20; round++) {
+            TestNode node = cluster.nodes.get(round % 3);
+            for (String library : List.of("Lettuce", "ioredis", "go-redis", "")) {
+                Link watched = new Link(node, library);
+                assertThat(watched.ask("WATCH balance", "MULTI", "INCR all", "INCR balance", "EXEC"))
+                        .isEqualTo("*2");
+                make(Cut.CLOSED, watched);
+                Link plain = new Link(node, library);
+                assertThat(plain.ask("MULTI", "INCR other", "INCR all", "EXEC")).isEqualTo("*2");
+                make(Cut.CLOSED, plain);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RESTARTED_MUCH_LATER")
+    void anExecIsKnownAgainLongAfterItsReplyWasLost(Cut cut) {
+        form(cut == Cut.ONLY_NODE_RESTARTED ? 1 : 3);
+        Link link = loseANil("ioredis");
+        link.ask("WATCH limit", "MULTI", "SET limit 1", "EXEC");
+        cluster.runFor(Duration.ofSeconds(45));
+
+        Link next = new Link(make(cut, link), "ioredis");
+
+        assertThat(next.ask(DEBIT)).startsWith("-UNKNOWN");
+        assertThat(cluster.get("balance")).isEqualTo("150");
+    }
+
+    @Test
+    void soIsOneThatIsSentAgainWithItsSecondWatch() {
+        form(3);
+        Link link = new Link(first, "ioredis");
+        link.ask("WATCH balance");
+        String[] rest = {"WATCH limit", "MULTI", "INCR balance", "EXEC"};
+        assertThat(link.ask(rest)).isEqualTo("*1");
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(new Link(other, "ioredis").ask(rest)).startsWith("-UNKNOWN");
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RESTARTED_MUCH_LATER")
+    void soIsTheTailOfAMulti(Cut cut) {
+        form(cut == Cut.ONLY_NODE_RESTARTED ? 1 : 3);
+        Link link = new Link(first, "ioredis");
+        link.ask("MULTI", "DECRBY ann 60", "INCRBY balance 60", "EXEC");
+        cluster.runFor(Duration.ofSeconds(45));
+
+        Link next = new Link(make(cut, link), "ioredis");
+        next.send("INCRBY balance 60");
+        cluster.runFor(Duration.ofMillis(300));
+        next.send("EXEC");
+
+        assertThat(next.reply(2)).startsWith("-UNKNOWN");
+        assertThat(cluster.get("balance")).isEqualTo("160");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1500, 2999})
+    void whereverItBegins(int from) {
+        form(3);
+        List<String> commands = Stream.of(
+                        Stream.of("MULTI"), IntStream.range(0, 3000).mapToObj(n -> "INCR {n}" + n), Stream.of("EXEC"))
+                .flatMap(part -> part)
+                .toList();
+        Link link = new Link(first, "Lettuce");
+        link.ask(commands.toArray(String[]::new));
+        make(Cut.CLOSED, link);
+
+        assertThat(new Link(other, "Lettuce")
+                        .ask(commands.stream().skip(1 + from).toArray(String[]::new)))
+                .startsWith("-UNKNOWN");
+        assertThat(cluster.get("{n}2999")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aNodeThatStopsLeavesItsPrintsSoThatOnlyARepeatIsRefused(int nodes) {
+        form(nodes);
+        loseANil("ioredis");
+        cluster.runFor(Duration.ofSeconds(2));
+        for (TestNode node : cluster.nodes.reversed()) {
+            CompletableFuture<Void> left = node.node.cuts().leave();
+            cluster.simulator.await("the last note", Duration.ofSeconds(5), left::isDone);
+            node.kill();
+            restart(Stream.of(node));
+            cluster.runFor(Duration.ofSeconds(5));
+        }
+
+        assertThat(new Link(other, "ioredis").ask(DEBIT)).startsWith("-UNKNOWN");
+        assertThat(new Link(other, "ioredis").ask("MULTI", "SET plain 1", "EXEC"))
+                .isEqualTo("*1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GlideJS", "GlidePy", "redis-rs", "a-library-of-next-year"})
+    void aLibraryIsGuardedUnlessItIsKnownToReportABreak(String library) {
+        form(3);
+        Link link = new Link(first, library);
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+
+        assertThat(new Link(make(Cut.CLOSED, link), library).ask(DEBIT)).startsWith("-UNKNOWN");
+    }
+
+    @Test
+    void nobodyIsRefusedBesideTransactionsThatGoOnOrWhoseKeysAreUnchanged() {
         form(3);
         Link slow = new Link(first, "Lettuce");
         slow.ask("MULTI");
@@ -270,6 +396,14 @@ class CutTransactionTest {
                 Duration.ofMillis(200).toNanos());
 
         assertThat(new Link(other, "Lettuce").ask("INCR balance")).startsWith("-UNAVAILABLE");
+    }
+
+    private Link loseANil(String library) {
+        Link link = new Link(first, library);
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+        assertThat(link.ask(DEBIT)).isEqualTo("*-1");
+        return link;
     }
 
     private void form(int nodes) {
@@ -345,7 +479,8 @@ class CutTransactionTest {
 
         Link(TestNode node, String library) {
             connection = program.network().connect(addressOf(node), loop, this);
-            ask("CLIENT SETINFO LIB-NAME " + library);
+            ask(library.isEmpty() ? "PING" : "CLIENT SETINFO LIB-NAME " + library);
+            replies.setLength(0);
         }
 
         void send(String... commands) {
@@ -356,11 +491,15 @@ class CutTransactionTest {
         String ask(String... commands) {
             replies.setLength(0);
             send(commands);
+            return reply(commands.length);
+        }
+
+        String reply(int line) {
             cluster.simulator.await(
                     "the replies",
                     Duration.ofMinutes(1),
-                    () -> replies.toString().lines().count() >= commands.length);
-            return replies.toString().lines().toList().get(commands.length - 1);
+                    () -> replies.toString().lines().count() >= line);
+            return replies.toString().lines().toList().get(line - 1);
         }
 
         @Override

@@ -23,6 +23,7 @@ import io.stillframe.backup.switchover.SwitchoverCalls.TakeOver;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOverSchedules;
 import io.stillframe.backup.switchover.SwitchoverCalls.WarmStandby;
 import io.stillframe.backup.work.Location;
+import io.stillframe.gateway.cuts.Succession;
 import io.stillframe.history.Birth;
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.Call;
@@ -292,8 +293,10 @@ public final class Switchover {
                             from.id(),
                             paused.lastWrite(),
                             paused.estate().configuration());
+                    CompletableFuture<?> topics = carryRedisTopics(paused.lastWrite());
                     return passes.carryUpTo(paused.lastWrite(), Departures.PAUSE_MAX)
                             .thenCompose(_ -> target.ask(keep, Departures.PAUSE_MAX))
+                            .thenCompose(_ -> topics)
                             .thenApply(_ -> paused);
                 })
                 .thenCompose(paused -> {
@@ -312,6 +315,14 @@ public final class Switchover {
                         passes.token(),
                         new Departure(attempt, to.id(), 0, collection, from.time(), paused.lastWrite(), null),
                         paused.estate()));
+    }
+
+    /** It never fails, since a new source that lacks them only suspects more Redis connections. */
+    private CompletableFuture<?> carryRedisTopics(long lastWrite) {
+        CompletableFuture<?> carried = source.ask(new Succession.ListTopics(), HEARTBEAT)
+                .thenCompose(listed -> target.ask(new Succession.InheritTopics(lastWrite, listed.topics()), HEARTBEAT));
+        return Futures.withTimeout(loop, carried, HEARTBEAT, "carrying the topics of Redis transactions")
+                .handle((_, _) -> true);
     }
 
     private CompletableFuture<Result> open(Site from, Site to, long token, Departure departure, Estate estate) {

@@ -3,11 +3,8 @@ package io.stillframe.gateway.cuts;
 import io.stillframe.environment.Feature;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
-import io.stillframe.gateway.cuts.Topic.Kind;
 import io.stillframe.gateway.cuts.Finding.Witness;
-import java.util.ArrayList;
-import java.util.EnumSet;
-import java.util.Set;
+import io.stillframe.gateway.cuts.Topic.Kind;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Roster;
 import io.stillframe.net.Connection.Role;
@@ -16,11 +13,15 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in finding cut transactions. Any thread may call it, and its futures complete on the control loop. */
@@ -28,8 +29,8 @@ public final class Cuts {
     /** For how long a cut is remembered, and so the longest pause inside a transaction that is covered. */
     public static final Duration MEMORY = Duration.ofMinutes(1);
 
-    /** Its share of the budget for Redis commands. */
-    public static final int PERCENT_OF_COMMANDS = 5;
+    /** The most that it takes of the budget for Redis commands. */
+    private static final int PERCENT_OF_COMMANDS = 5;
 
     private static final Duration TICK = Duration.ofMillis(250);
     private static final long RENEWAL_NANOS = Duration.ofSeconds(4).toNanos();
@@ -63,12 +64,12 @@ public final class Cuts {
         trails = new Trails(loop::nanoTime, kept, commands.branch("prints of transactions", halfBytes));
     }
 
-    /** Call it on the control loop, once the node is in a cluster. */
-    public void start(Cluster cluster, Roster roster, NoteStore store, long run) {
+    /** Call it on the control loop, once the node is in a cluster. {@code timeReached} gives a cluster time that is not ahead. */
+    public void start(Cluster cluster, Roster roster, NoteStore store, LongSupplier timeReached, long run) {
         Keepers keepers = new Keepers(cluster, roster);
         Notebook notebook = new Notebook(cluster, store, kept);
         Repeats repeats = new Repeats(cluster, keepers, notebook, trails, run);
-        started = new Started(cluster, keepers, repeats, new Succession(cluster, keepers), run);
+        started = new Started(cluster, keepers, repeats, new Succession(cluster, keepers, timeReached), run);
         cluster.handle(
                 CheckForCuts.class,
                 Role.NODE,
@@ -207,20 +208,21 @@ public final class Cuts {
     }
 
     private static CompletableFuture<Finding> ask(Started it, Topic topic) {
-        return it.succession
-                .recentBirth()
-                .thenCompose(birth -> it.keepers.fetchNotes().thenCompose(all -> {
-                    List<Note> notes = Succession.relevant(all, birth);
-                    if (notes == null) {
-                        return CompletableFuture.completedFuture(new Finding(Suspicion.UNLIMITED, List.of()));
-                    }
-                    return Futures.all(notes.stream()
-                                    .filter(note -> note.topics().contains(topic))
-                                    .map(note -> check(it.cluster, note, topic))
-                                    .toList())
-                            .thenApply(parts ->
-                                    new Finding(Suspicion.ofAll(parts), witnessesIn(notes, topic.sender(), it.run)));
-                }));
+        if (it.succession.isOpening()) {
+            return Futures.failed(ErrorCode.UNAVAILABLE, "the cluster is about to open");
+        }
+        return it.keepers.fetchNotes().thenCompose(all -> {
+            List<Note> notes = it.succession.relevant(all);
+            if (notes == null) {
+                return CompletableFuture.completedFuture(new Finding(Suspicion.UNLIMITED, List.of()));
+            }
+            return Futures.all(notes.stream()
+                            .filter(note -> note.topics().contains(topic))
+                            .map(note -> check(it.cluster, note, topic))
+                            .toList())
+                    .thenApply(
+                            parts -> new Finding(Suspicion.ofAll(parts), witnessesIn(notes, topic.sender(), it.run)));
+        });
     }
 
     private static CompletableFuture<Suspicion> check(Cluster cluster, Note note, Topic topic) {

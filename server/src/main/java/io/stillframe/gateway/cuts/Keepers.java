@@ -1,7 +1,5 @@
 package io.stillframe.gateway.cuts;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
 import io.stillframe.environment.Feature;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
@@ -13,10 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The few nodes that keep notes. Every node picks the same from its list of members, without the metadata group. */
 final class Keepers {

@@ -1,8 +1,7 @@
 package io.stillframe.gateway.cuts;
 
-import io.stillframe.flow.MemoryBudget;
-import org.jspecify.annotations.Nullable;
 import io.stillframe.environment.Feature;
+import io.stillframe.flow.MemoryBudget;
 import io.stillframe.meta.Cluster;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A keeper's notes. A topic is on its disk before it answers, so notes outlast a restart of all nodes. */
 final class Notebook {

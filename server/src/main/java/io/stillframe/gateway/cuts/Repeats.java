@@ -28,18 +28,18 @@ final class Repeats {
         this.cluster = cluster;
         this.keepers = keepers;
         cluster.handle(FindPrint.class, Role.NODE, call -> {
-            byte[] left = notebook.printsOf(call.run);
-            if (call.run != run && left == null) {
-                return CompletableFuture.completedFuture(Sighting.UNKNOWN);
+            if (call.run == run) {
+                return CompletableFuture.completedFuture(new Sighting(true, trails.mayHave(call.print)));
             }
-            return CompletableFuture.completedFuture(new Sighting(
-                    true,
-                    call.run == run || left == null ? trails.mayHave(call.print) : Prints.mayHave(left, call.print)));
+            byte[] left = notebook.printsOf(call.run);
+            return CompletableFuture.completedFuture(
+                    left == null ? Sighting.UNKNOWN : new Sighting(true, Prints.mayHave(left, call.print)));
         });
     }
 
     CompletableFuture<Boolean> mayHave(List<Witness> witnesses, long print) {
-        return Futures.all(witnesses.stream().map(witness -> ask(witness, print)).toList())
+        return Futures.all(
+                        witnesses.stream().map(witness -> ask(witness, print)).toList())
                 .thenApply(sightings -> sightings.stream().anyMatch(Sighting::mayHave));
     }
 

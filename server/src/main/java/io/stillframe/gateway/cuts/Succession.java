@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +37,17 @@ public final class Succession {
     public record InheritTopics(long asOf, List<Topic> topics) implements Call<Call.Ok> {}
 
     private final Cluster cluster;
+    private final LongSupplier timeReached;
     private volatile FindSuccessor.@Nullable Reply fence;
     private volatile long era;
     private Optional<Birth> birth = Optional.empty();
-    private long longPastEra;
 
-    Succession(Cluster cluster, Keepers keepers) {
+    Succession(Cluster cluster, Keepers keepers, LongSupplier timeReached) {
         this.cluster = cluster;
+        this.timeReached = timeReached;
         cluster.watchSettings(this::onSettings);
         cluster.handle(
-                ListTopics.class,
-                Role.ADMIN,
-                _ -> recentBirth().thenCombine(keepers.fetchNotes(), (born, all) -> topicsOf(relevant(all, born))));
+                ListTopics.class, Role.ADMIN, _ -> keepers.fetchNotes().thenApply(all -> topicsOf(relevant(all))));
         cluster.handle(InheritTopics.class, Role.ADMIN, call -> {
             requireFeature();
             Note note = new Note(Note.FORMER_SOURCE, call.asOf, 1, call.topics, null);
@@ -81,34 +81,20 @@ public final class Succession {
         });
     }
 
-    /** The cluster's birth, if that was within a minute. It fails while a switchover is about to open the cluster. */
-    CompletableFuture<Optional<Birth>> recentBirth() {
-        long asked = era;
-        Optional<Birth> last = birth;
-        if (asked == OPENING) {
-            return Futures.failed(ErrorCode.UNAVAILABLE, "the cluster is about to open");
-        }
-        if (last.isEmpty() || asked == longPastEra) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        return cluster.now().thenApply(now -> {
-            if (now - asked <= Cuts.MEMORY.toNanos()) {
-                return last;
-            }
-            longPastEra = asked;
-            return Optional.empty();
-        });
+    /** Whether a switchover is about to open this cluster, so that its source's topics may be on their way. */
+    boolean isOpening() {
+        return era == OPENING;
     }
 
-    /** The cluster's own notes, and those of the source that it has just succeeded. Null if the latter are unknown. */
-    static @Nullable List<Note> relevant(List<Note> all, Optional<Birth> recentBirth) {
+    /** The cluster's own notes, and for a minute those of the source that it has succeeded. Null if the latter are unknown. */
+    @Nullable
+    List<Note> relevant(List<Note> all) {
+        Optional<Birth> recent = birth.filter(born -> timeReached.getAsLong() - born.at() <= Cuts.MEMORY.toNanos());
         List<Note> notes = all.stream()
                 .filter(note -> note.node() != Note.FORMER_SOURCE
-                        || recentBirth.filter(born -> born.asOf() == note.run()).isPresent())
+                        || recent.filter(born -> born.asOf() == note.run()).isPresent())
                 .toList();
-        return recentBirth.isEmpty() || notes.stream().anyMatch(note -> note.node() == Note.FORMER_SOURCE)
-                ? notes
-                : null;
+        return recent.isEmpty() || notes.stream().anyMatch(note -> note.node() == Note.FORMER_SOURCE) ? notes : null;
     }
 
     private Topics topicsOf(@Nullable List<Note> notes) {
@@ -116,8 +102,10 @@ public final class Succession {
         if (notes == null) {
             throw new StillframeException(ErrorCode.ERR, "this cluster has just opened, and suspects any transaction");
         }
-        return new Topics(
-                notes.stream().flatMap(note -> note.topics().stream()).distinct().toList());
+        return new Topics(notes.stream()
+                .flatMap(note -> note.topics().stream())
+                .distinct()
+                .toList());
     }
 
     private void requireFeature() {

@@ -1,9 +1,9 @@
 package io.stillframe.gateway.cuts;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.stillframe.protocol.Key;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a new connection may be going on with.

@@ -1,21 +1,21 @@
 package io.stillframe.gateway.cuts;
 
-import java.util.Iterator;
-import java.util.function.IntUnaryOperator;
 import io.stillframe.flow.MemoryBudget;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import io.stillframe.gateway.cuts.Topic.Kind;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -266,7 +266,8 @@ public final class Trails {
             int[] hashes = ended.get(kind);
             return hashes == null || !lingers(nowNanos)
                     ? Suspicion.NONE
-                    : new Suspicion(false, List.of(), IntStream.of(hashes).boxed().toList());
+                    : new Suspicion(
+                            false, List.of(), IntStream.of(hashes).boxed().toList());
         }
 
         private boolean isOpenOn(Topic topic, long nowNanos) {

@@ -9,6 +9,10 @@
  *       transactions of that sender. One note serves until there have been none for a second.
  *   <li>A new connection's node asks a majority of the keepers for the notes, and then the nodes that wrote them. One that does
  *       not answer, or has restarted, may have cut anything.
+ *   <li>No input shows that a client has had a reply, since it may pipeline. So an ended transaction stays in the note for a minute,
+ *       and its {@code Prints} in the node's memory. A new connection's first write or EXEC is looked up there ({@code Repeats}).
+ *   <li>Notes do not leave their cluster, but for a switchover ({@code Succession}).
+ *   <li>Whatever does not fit its budget is suspected all the more.
  * </ul>
  *
  * {@code Trails} has a lock, and all else belongs to the node's control loop. See {@code journal/cut-transactions.md}.

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 final class LibraryUser implements Application {
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration PAUSE_MAX = Duration.ofSeconds(2);
+    private static final Duration SOCKET_TIMEOUT_MAX = Duration.ofSeconds(6);
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     private final World world;
@@ -25,7 +26,8 @@ final class LibraryUser implements Application {
     private final Loop loop;
 
     /** Several, so that one cut does not put all later connections in doubt. */
-    private final List<String> libraries = List.of("Lettuce", "ioredis", "iovalkey", "node-redis");
+    private final List<String> libraries =
+            List.of("Lettuce", "ioredis", "iovalkey", "node-redis", "GlideJS", "redis-rs");
 
     private int connections;
     private boolean stopped;
@@ -62,7 +64,9 @@ final class LibraryUser implements Application {
         String library = simulator.pick(libraries);
         RedisCaller first = connect(library);
         List<Key> group = simulator.pick(world.keys().groups);
-        if (simulator.random().nextBoolean()) {
+        if (simulator.chance(0.2)) {
+            loseTheReply(first, library);
+        } else if (simulator.random().nextBoolean()) {
             first.watch(group.get(2));
             goOn(first, library, next -> {
                 next.takeWatchOf(first);
@@ -72,6 +76,31 @@ final class LibraryUser implements Application {
             first.link.add(List.of("MULTI"), _ -> {});
             goOn(first, library, next -> endMulti(next, next != first, group.get(1)));
         }
+    }
+
+    /** Sends a watched transaction again, long after its node has answered. Its write changes nothing, so no history has it. */
+    private void loseTheReply(RedisCaller first, String library) {
+        List<String> write = List.of("SET", "absent." + connections, "1", "XX");
+        List.of(List.of("WATCH", write.get(1)), List.of("MULTI"), write, List.of("EXEC"))
+                .forEach(command -> first.link.add(command, _ -> {}));
+        whenAnswered(first, () -> {
+            if (first.link.hasFailed()) {
+                endRound(first, first);
+                return;
+            }
+            loop.schedule(Duration.ofNanos(simulator.between(Duration.ZERO, SOCKET_TIMEOUT_MAX)), () -> {
+                RedisCaller next = connect(library);
+                simulator.count("Redis transactions: sent again");
+                next.link.add(List.of("MULTI"), _ -> {});
+                next.link.add(write, _ -> {});
+                next.link.add(List.of("EXEC"), reply -> {
+                    if (!(reply instanceof RedisLink.Failure)) {
+                        throw new AssertionError("An EXEC that was sent again ran without its WATCH");
+                    }
+                });
+                whenAnswered(next, () -> endRound(first, next));
+            });
+        });
     }
 
     private void endMulti(RedisCaller caller, boolean isCut, Key key) {
