@@ -231,6 +231,30 @@ public final class Follower {
         return descent.handoverFrom(clusterId, reached).filter(_ -> descent.follows(clusterId));
     }
 
+    /**
+     * A chain from a full of the owner's, for a follower that has nothing which the owner lacks, and that no backup leads to the fork.
+     * Null if there is none. The other parameters are as for {@link #fromFull}.
+     */
+    public @Nullable Chain fromOwnersFull(Search search, int turn, boolean shortest) {
+        View view = judge.view(Scope.ALL);
+        Identity identity = view.snapshot().entry().identity();
+        if (identity == null || identity.cluster().equals(search.clusterId())) {
+            return null;
+        }
+        Descent descent = new Descent(view, identity.cluster());
+        boolean isBehind = descent.follows(search.clusterId())
+                && descent.handoverFrom(search.clusterId(), search.reached())
+                        .filter(next -> next.birth().asOf() >= search.reached())
+                        .isPresent();
+        if (!isBehind) {
+            return null;
+        }
+        long before = descent.tenures().getFirst().from() - 1;
+        Search ofOwner =
+                new Search(identity.cluster(), before, search.quick(), search.acceptsIncomplete(), search.avoided());
+        return fromFull(ofOwner, before, turn, shortest);
+    }
+
     /** Refuses if the owner's newest backup needs another key, without which no {@link #handover} shows. */
     public void requireOwnerIsOpen() {
         CollectionState all = inventory.snapshot(Scope.ALL);

@@ -5,7 +5,6 @@ import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -175,12 +174,8 @@ class InheritedPruningTest extends ClusterFixture {
         third.call(new JobCalls.ResumeJob(job.job()));
         pass(30);
 
-        assertThat(third.status().warnings()).anyMatch(warning -> warning.contains("no backups of cluster " + firstId));
-        KnownIssue.expectedToFail(
-                "the standby's time",
-                () -> assertThat(third.show(job).asOf())
-                        .as("the standby's time")
-                        .isGreaterThan(fork));
+        assertThat(third.show(job).asOf()).as("the standby's time").isGreaterThan(fork);
+        assertThat(third.status().warnings()).noneMatch(warning -> warning.contains("stays at"));
     }
 
     @Test

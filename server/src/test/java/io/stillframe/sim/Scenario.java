@@ -3,6 +3,7 @@ package io.stillframe.sim;
 import io.stillframe.archive.DeletionScenario;
 import io.stillframe.backup.BorrowScenario;
 import io.stillframe.backup.CollectionScenario;
+import io.stillframe.backup.InheritanceScenario;
 import io.stillframe.node.AddressScenario;
 import io.stillframe.node.CommandScenario;
 import io.stillframe.node.ContentionScenario;
@@ -73,6 +74,8 @@ public enum Scenario {
     REJOIN,
     /** Two clusters that switch over and back, while the command, a node or the network fails at some step. */
     SWITCHOVER,
+    /** Up to three clusters that change roles in every way, whose settings, schedules and users are compared with a model. */
+    INHERITANCE,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
     CONTINUOUS,
     /** Whole nodes, of which so many are lost that ranges must be repaired. The lost nodes return. */
@@ -152,6 +155,7 @@ public enum Scenario {
             case SALVAGE -> new OnlineScenario(simulator, true).run();
             case REJOIN -> new RejoinScenario(simulator).run();
             case SWITCHOVER -> new SwitchoverScenario(simulator).run();
+            case INHERITANCE -> new InheritanceScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case BORROW -> new BorrowScenario(simulator).run();
             case DELETION -> new DeletionScenario(simulator).run();

@@ -1,6 +1,8 @@
 package io.stillframe.backup.export;
 
 import io.stillframe.archive.Archive;
+import io.stillframe.archive.KeyChange;
+import io.stillframe.archive.Ownership;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Location;
@@ -10,6 +12,8 @@ import io.stillframe.meta.MetaLeader;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.StillframeException;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -38,9 +42,25 @@ public final class DestinationCheck {
      */
     record MarkSearch(@Nullable String objection, boolean fatal) {}
 
+    /** Whether the node could write to another cluster's collection, with that key. */
+    record TryCollection(Location location) implements Call<Call.Ok> {}
+
     private DestinationCheck() {}
 
     public static void serve(Cluster cluster, Archives archives) {
+        cluster.handle(
+                TryCollection.class,
+                Role.NODE,
+                call -> archives.run(call.location(), archive -> tryOut(archive, call.location(), cluster, archives))
+                        .handle((_, failure) -> {
+                            if (failure != null) {
+                                throw new StillframeException(
+                                        objection(failure) == null ? ErrorCode.UNAVAILABLE : ErrorCode.ERR,
+                                        "node " + cluster.nodeId() + ": "
+                                                + Trouble.of(failure).reason());
+                            }
+                            return new Call.Ok();
+                        }));
         cluster.handle(
                 FindMark.class,
                 Role.NODE,
@@ -49,6 +69,40 @@ public final class DestinationCheck {
                         .handle((marked, failure) -> new MarkSearch(
                                 failure == null ? (marked ? null : noMark(call.backupId())) : objection(failure),
                                 failure != null && Trouble.of(failure).fatal())));
+    }
+
+    private static void tryOut(Archive archive, Location location, Cluster cluster, Archives archives) {
+        Ownership ownership = archive.ownership();
+        String found = ownership.collectionId();
+        if (found == null || (location.id() != null && !location.id().equals(found))) {
+            throw new SetupException("the source's collection is not there. Mount its share", null);
+        }
+        if (ownership.keyChange(archives::readKey).filter(KeyChange::atHand).isEmpty()) {
+            ownership.requirePresentKey();
+        }
+        String owner = ownership.successorOf(cluster.clusterId()).orElse(cluster.clusterId());
+        if (ownership.isReadOnlyFor(owner, cluster.nodeId())) {
+            // It may be an outage.
+            throw new StillframeException(ErrorCode.UNAVAILABLE, "a write there has failed");
+        }
+    }
+
+    /** Fails if a live node is refused, or if most cannot tell for now. It changes nothing in the collection. */
+    public static CompletableFuture<Void> requireFitToTakeOver(Cluster cluster, MetaLeader leader, Location location) {
+        return Futures.all(leader.nodes().stream()
+                        .filter(NodeStatus::live)
+                        .map(node -> cluster.call(node.id(), new TryCollection(location), TIMEOUT)
+                                .handle((_, failure) -> Optional.ofNullable(failure)))
+                        .toList())
+                .thenCompose(answers -> {
+                    List<Throwable> failures =
+                            answers.stream().flatMap(Optional::stream).toList();
+                    return failures.stream()
+                            .filter(failure -> !Futures.isTransient(failure) || failures.size() * 2 >= answers.size())
+                            .findFirst()
+                            .map(CompletableFuture::<Void>failedFuture)
+                            .orElseGet(CompletableFuture::allOf);
+                });
     }
 
     /** Fails if a live node finds something else at the location. */

@@ -80,6 +80,10 @@ public final class Relays {
         if (job.phase().compareTo(Phase.FOLLOWING) < 0) {
             return "job " + job.id() + " has yet to finish its first load";
         }
+        if (job.phase() == Phase.FOLLOWING && job.following().mixedWith() != null) {
+            return "job " + job.id() + " is going over to cluster "
+                    + job.following().mixedWith();
+        }
         return job.phase() != Phase.FOLLOWING || job.following().promotion() != Promotion.NONE
                 ? "job " + job.id() + " is being promoted or cancelled"
                 : null;

@@ -19,6 +19,7 @@ import io.stillframe.backup.jobs.state.Order;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
+import io.stillframe.history.Birth;
 import io.stillframe.meta.Changes;
 import io.stillframe.protocol.Timestamps;
 import io.stillframe.runtime.Futures;
@@ -28,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +50,10 @@ final class Surveys {
     /** Has no cover if the location must change first, or the schedule has no chain to keep. */
     private record Findings(Location location, @Nullable Cover cover, long newestSound, ManifestScrub scrub) {}
 
-    private record Recovery(Optional<BorrowedId> loan, boolean lacksFirstMoment) {}
+    private record Recovery(
+            Optional<BorrowedId> loan,
+            boolean lacksFirstMoment,
+            @Nullable Period beforeFork) {}
 
     private final Term term;
     private final JobCoordinator coordinator;
@@ -63,6 +68,7 @@ final class Surveys {
     private final Map<Long, Boolean> lacksRecovery = new HashMap<>();
     private final Map<Long, Boolean> onDamage = new HashMap<>();
     private final Map<Long, Period> gaps = new HashMap<>();
+    private final Map<Long, Period> gapsBeforeFork = new HashMap<>();
     private final Map<Long, String> keyIds = new HashMap<>();
     private final Map<Long, ManifestScrub> scrubs = new HashMap<>();
 
@@ -135,26 +141,45 @@ final class Surveys {
                 .whenComplete((_, _) -> running.remove(id));
     }
 
-    /** Whether the newest full is borrowed, and whether the cluster's first moment is saved. */
+    /** Whether the newest full is borrowed, and whether the cluster's first moment and its source's last are saved. */
     private void lookAtRecovery(Schedule schedule) {
         long opened = coordinator.ledger().breaks().recoveredAt();
         if (opened == 0 && Borrowing.birthOf(term).isEmpty()) {
             return;
         }
         String clusterId = term.cluster().clusterId();
+        Optional<Birth> recent = Borrowing.birthOf(term)
+                .filter(birth -> schedule.createdAt() == 0
+                        && schedule.incremental() != null
+                        && !schedule.paused()
+                        && term.time() - birth.at() < GAP_NAMED_FOR.toNanos());
         term.archives()
                 .call(
                         schedule.location(),
                         archive -> new Recovery(
                                 archive.loans().newestOf(clusterId),
-                                opened > 0 && !archive.coverage().covers(clusterId, opened)))
+                                opened > 0 && !archive.coverage().covers(clusterId, opened),
+                                recent.map(birth -> gapBefore(birth, archive, clusterId))
+                                        .orElse(null)))
                 .thenAccept(found -> {
                     Schedule present = store.find(schedule.id());
                     if (present != null && present.lastSuccess() == schedule.lastSuccess()) {
                         borrowed.note(schedule, found.loan());
                         lacksRecovery.put(schedule.id(), found.lacksFirstMoment());
+                        gapsBeforeFork.compute(schedule.id(), (_, _) -> found.beforeFork());
                     }
                 });
+    }
+
+    /** Runs on a worker. A source that has crashed in a switchover, or whose schedule was paused, has not saved its last writes. */
+    private static @Nullable Period gapBefore(Birth birth, Archive archive, String clusterId) {
+        if (archive.coverage().covers(birth.source(), birth.asOf())) {
+            return null;
+        }
+        OptionalLong last = archive.view().newestRestorable(birth.source(), birth.asOf());
+        return last.isEmpty() || last.getAsLong() == birth.asOf()
+                ? null
+                : new Period(last.getAsLong(), Math.max(birth.asOf(), birth.at()), clusterId);
     }
 
     /** That of the key which opens the collection, once it has been read. */
@@ -173,11 +198,19 @@ final class Surveys {
         }
         return Optional.ofNullable(gaps.get(schedule.id()))
                 .filter(gap -> wasScheduledAt(gap.from(), schedule))
-                .or(() -> gapAfterRecovery(schedule))
+                .or(() -> gapAroundRecovery(schedule))
                 .filter(gap ->
                         term.time() - gap.to() < GAP_NAMED_FOR.toNanos() && gap.to() > store.keptFrom(schedule.id()))
                 .map(gap -> schedule + " has a gap: no moment between " + Timestamps.toInstant(gap.from()) + " and "
                         + Timestamps.toInstant(gap.to()) + " can be restored");
+    }
+
+    private Optional<Period> gapAroundRecovery(Schedule schedule) {
+        Period before = gapsBeforeFork.get(schedule.id());
+        Optional<Period> after = gapAfterRecovery(schedule);
+        return before == null
+                ? after
+                : Optional.of(new Period(before.from(), after.orElse(before).to(), before.clusterId()));
     }
 
     /** For a schedule that came from the former cluster, the time before this one's backups begin. */

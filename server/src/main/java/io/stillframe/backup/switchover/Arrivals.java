@@ -8,6 +8,7 @@ import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.backup.api.ScheduleCalls.ScheduleInfo;
+import io.stillframe.backup.export.DestinationCheck;
 import io.stillframe.backup.jobs.JobCoordinator;
 import io.stillframe.backup.jobs.Relays;
 import io.stillframe.backup.jobs.ledger.ClusterFence;
@@ -15,6 +16,7 @@ import io.stillframe.backup.jobs.ledger.StandbyUsers;
 import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.switchover.SwitchoverCalls.BeginPass;
+import io.stillframe.backup.switchover.SwitchoverCalls.CheckCollections;
 import io.stillframe.backup.switchover.SwitchoverCalls.EndRelay;
 import io.stillframe.backup.switchover.SwitchoverCalls.Estate;
 import io.stillframe.backup.switchover.SwitchoverCalls.HoldSwitchover;
@@ -55,6 +57,14 @@ final class Arrivals {
     /** The take-over is forced, which is right only while the switchover is fresh. */
     private static final Duration TAKE_OVER_TIME_MAX = Duration.ofMinutes(10);
 
+    /** Without the source's last writes in a collection, a full must be exported. So a source that has crashed gets this long to return. */
+    private static final Duration LAST_WRITES_WAIT = Duration.ofSeconds(30);
+
+    /** And this long while it is seen to write there. */
+    private static final Duration LAST_WRITES_WAIT_MAX = Duration.ofMinutes(5);
+
+    private static final Duration LOOK_TIMEOUT = Duration.ofSeconds(10);
+
     private static final int RANGES_PER_NODE_MAX = 500;
     private static final String KEY = "last";
 
@@ -88,6 +98,7 @@ final class Arrivals {
 
     void open() {
         term.leader().handle(MatchRanges.class, this::matchRanges);
+        term.leader().handle(CheckCollections.class, this::checkCollections);
         term.leader().handle(BeginPass.class, this::beginPass);
         term.leader().handle(HoldSwitchover.class, _ -> hold());
         term.leader().handle(KeepRelayed.class, this::keep);
@@ -108,9 +119,10 @@ final class Arrivals {
                 .orElse(null);
     }
 
+    /** Also once the cluster has closed for its own successor, which then owes them. */
     List<String> owed() {
-        Arrival row = unfinished();
-        return row == null ? List.of() : row.owed();
+        Arrival row = table.get(KEY);
+        return row == null || row.done() || !isBornAfter(row.source(), row.asOf()) ? List.of() : row.owed();
     }
 
     void tick() {
@@ -118,6 +130,7 @@ final class Arrivals {
         if (isAlone) {
             relays.giveUp();
         }
+        forgetIfOvertaken();
         Arrival row = unfinished();
         if (row != null
                 && (isAlone || sourceHasSaved)
@@ -126,6 +139,27 @@ final class Arrivals {
                 && loop.nanoTime() - nextTryNanos >= 0) {
             takeOver(row);
         }
+    }
+
+    /** The cluster is a standby again. Its next opening may be for a drill, and must not take anything over. */
+    private void forgetIfOvertaken() {
+        Arrival row = table.get(KEY);
+        if (row != null && !row.done() && relays.isFollowing() && isBornAfter(row.source(), row.asOf())) {
+            term.leader().changes().delete(table, KEY).commit();
+        }
+    }
+
+    private CompletableFuture<Call.Ok> checkCollections(CheckCollections call) {
+        return Futures.all(heirsOf(call.estate()).stream()
+                        .map(collection -> DestinationCheck.requireFitToTakeOver(
+                                        term.cluster(), term.leader(), collection)
+                                .thenApply(_ -> true)
+                                .exceptionallyCompose(failure -> Futures.failed(
+                                        Futures.codeOf(failure),
+                                        "it could not back up to %s: %s. Mend that, or pause that schedule on the source"
+                                                .formatted(collection.uri(), Futures.messageOf(failure)))))
+                        .toList())
+                .thenApply(_ -> new Call.Ok());
     }
 
     private CompletableFuture<Call.Ok> matchRanges(MatchRanges call) {
@@ -283,13 +317,14 @@ final class Arrivals {
         if (term.time() - row.at() > TAKE_OVER_TIME_MAX.toNanos() && !sourceHasSaved) {
             return;
         }
+        boolean mayForce = sourceHasSaved || term.time() - row.at() > LAST_WRITES_WAIT_MAX.toNanos();
         takingOver = true;
         sourceHasSaved = false;
         term.cluster()
                 .callLeader(new RecoveryCalls.DeclareSuccessor(false, true, true))
                 .thenCompose(_ -> term.cluster().callLeader(new ScheduleCalls.ListSchedules()))
                 .thenCompose(list -> Futures.all(row.owed().stream()
-                        .map(owed -> resume(row, owed, list.schedules()))
+                        .map(owed -> resume(row, owed, list.schedules(), mayForce))
                         .toList()))
                 .whenComplete((_, failure) -> {
                     takingOver = false;
@@ -301,7 +336,8 @@ final class Arrivals {
                 });
     }
 
-    private CompletableFuture<Boolean> resume(Arrival row, String owed, List<ScheduleInfo> schedules) {
+    private CompletableFuture<Boolean> resume(
+            Arrival row, String owed, List<ScheduleInfo> schedules, boolean mayForce) {
         ScheduleInfo own = schedules.stream()
                 .filter(schedule -> schedule.uri().equals(owed))
                 .findFirst()
@@ -313,9 +349,22 @@ final class Arrivals {
                     : Futures.failed(
                             ErrorCode.ERR, "it has no schedule for " + owed + ". Run `schedule create --take-over`");
         }
-        return term.cluster()
-                .callLeader(new ScheduleCalls.ResumeSchedule(own.schedule(), true, true))
+        return (mayForce ? completedFuture(true) : hasLastWrites(own, row))
+                .thenCompose(force -> force || term.time() - row.at() > LAST_WRITES_WAIT.toNanos()
+                        ? term.cluster().callLeader(new ScheduleCalls.ResumeSchedule(own.schedule(), true, force))
+                        : Futures.failed(ErrorCode.UNAVAILABLE, "it waits for that cluster's last backup"))
                 .thenApply(_ -> update(row, other -> !other.equals(owed), false));
+    }
+
+    /** False if the collection cannot tell. */
+    private CompletableFuture<Boolean> hasLastWrites(ScheduleInfo schedule, Arrival row) {
+        long fork = requireNonNull(birth()).asOf();
+        Location collection = Location.parse(
+                schedule.uri(), requireNonNull(schedule.options()).keyFile());
+        CompletableFuture<Boolean> covered =
+                term.archives().call(collection, archive -> archive.coverage().covers(row.source(), fork));
+        return Futures.withTimeout(loop, covered, LOOK_TIMEOUT, "reading " + schedule.uri())
+                .exceptionally(_ -> false);
     }
 
     private boolean update(Arrival began, Predicate<String> staysOwed, boolean done) {

@@ -48,6 +48,9 @@ final class Departures {
     /** Well within clients' usual timeout, and long enough for a range to elect a leader. */
     static final Duration PAUSE_MAX = Duration.ofSeconds(5);
 
+    /** Between the commit and the first try, so that no export competes with the opening, and between tries. */
+    private static final Duration SAVE_PAUSE = Duration.ofSeconds(2);
+
     private static final String KEY = "last";
 
     private final Term term;
@@ -61,6 +64,11 @@ final class Departures {
     private @Nullable Long attempt;
 
     private long pausedNanos;
+    private long nextSaveNanos;
+    private boolean isSaving;
+
+    /** Of the last move whose writes this term has saved by itself. */
+    private @Nullable Long savedAttempt;
 
     /** {@code owed} gives the schedules that an earlier switchover has yet to resume here. */
     Departures(Term term, JobCoordinator coordinator, SavedSchedules saved, Supplier<List<String>> owed) {
@@ -70,6 +78,7 @@ final class Departures {
         this.owed = owed;
         fence = coordinator.ledger().clusterFence();
         table = term.leader().table("departures.1", Departure.class);
+        nextSaveNanos = term.cluster().loop().nanoTime();
     }
 
     void open() {
@@ -82,8 +91,25 @@ final class Departures {
         noteProgress();
     }
 
+    /** The last writes are saved even if the command has died. Its schedules run on, since the standby may never have opened. */
     void tick() {
         noteProgress();
+        Departure row = unfinished();
+        long nowNanos = term.cluster().loop().nanoTime();
+        if (row != null && !isSaving && nowNanos - nextSaveNanos >= 0 && !Objects.equals(savedAttempt, row.attempt())) {
+            isSaving = true;
+            saveAll(row).whenComplete((saving, failure) -> {
+                isSaving = false;
+                leaveSavingToTheCommand();
+                if (failure == null && saving.done()) {
+                    savedAttempt = row.attempt();
+                }
+            });
+        }
+    }
+
+    private void leaveSavingToTheCommand() {
+        nextSaveNanos = term.cluster().loop().nanoTime() + SAVE_PAUSE.toNanos();
     }
 
     private void noteProgress() {
@@ -181,6 +207,7 @@ final class Departures {
                     call.lastWrite(),
                     null);
             fence.redirect(call.to(), term.leader().changes().put(table, KEY, moved));
+            leaveSavingToTheCommand();
         }
         return completedFuture(new Call.Ok());
     }
@@ -202,22 +229,26 @@ final class Departures {
         if (row.pauseSeconds() != null) {
             return completedFuture(new Saving(true, 0));
         }
+        leaveSavingToTheCommand();
+        return saveAll(row)
+                .thenCompose(saving -> call.giveUp() || saving.done()
+                        ? stopBackups(row).thenApply(_ -> new Saving(true, 0))
+                        : completedFuture(saving));
+    }
+
+    private CompletableFuture<Saving> saveAll(Departure row) {
         return schedules().thenCompose(all -> {
-            List<ScheduleInfo> running =
-                    all.stream().filter(schedule -> !schedule.paused()).toList();
             List<CompletableFuture<Saving>> savings = new ArrayList<>();
-            running.forEach(schedule -> savings.add(saveBy(schedule, row)));
+            all.stream().filter(schedule -> !schedule.paused()).forEach(schedule -> savings.add(saveBy(schedule, row)));
             if (all.stream()
                     .noneMatch(
                             schedule -> schedule.uri().equals(row.collection().uri()))) {
                 usedByJobs(row.collection()).ifPresent(used -> savings.add(saveTo(used.uri(), used.keyFile(), row)));
             }
             return Futures.all(savings)
-                    .thenCompose(each -> call.giveUp() || each.stream().allMatch(Saving::done)
-                            ? stopBackups(row).thenApply(_ -> new Saving(true, 0))
-                            : completedFuture(new Saving(
-                                    false,
-                                    each.stream().mapToLong(Saving::progress).sum())));
+                    .thenApply(each -> new Saving(
+                            each.stream().allMatch(Saving::done),
+                            each.stream().mapToLong(Saving::progress).sum()));
         });
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.access.User;
+import io.stillframe.backup.switchover.SwitchoverCalls.CheckCollections;
 import io.stillframe.backup.switchover.SwitchoverCalls.CommitMove;
 import io.stillframe.backup.switchover.SwitchoverCalls.Departure;
 import io.stillframe.backup.switchover.SwitchoverCalls.DescribeSite;
@@ -205,7 +206,10 @@ public final class Switchover {
         Departure departure = from.departure();
         if (departure == null) {
             Checks.requireFit(from, to, tookNanos, CLOCKS_APART_MAX);
-            return move(from, to);
+            return to.checksCollections()
+                    ? target.ask(new CheckCollections(from.estate()), CALL_TIMEOUT)
+                            .thenCompose(_ -> move(from, to))
+                    : move(from, to);
         }
         if (!departure.to().equals(to.id())) {
             mayHaveMoved = false;

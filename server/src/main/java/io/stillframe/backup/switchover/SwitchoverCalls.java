@@ -30,6 +30,7 @@ final class SwitchoverCalls {
      * @param cannotLeave why it cannot be switched over just now
      * @param requestsPerSecond of all its nodes
      * @param ranges {@linkplain io.stillframe.archive.format.RangeStarts#pack packed}
+     * @param checksCollections whether it knows {@link CheckCollections}
      */
     record Site(
             Successor self,
@@ -43,7 +44,8 @@ final class SwitchoverCalls {
             boolean isShortOfSpace,
             long requestsPerSecond,
             Key ranges,
-            Estate estate) {
+            Estate estate,
+            boolean checksCollections) {
         String id() {
             return self.clusterId();
         }
@@ -73,6 +75,9 @@ final class SwitchoverCalls {
             return lastWrite != 0;
         }
     }
+
+    /** Refuses unless the standby's nodes could go on with each of the source's running schedules. */
+    record CheckCollections(Estate estate) implements Call<Call.Ok> {}
 
     /** Divides the standby's keys as its source has them. */
     record MatchRanges(Key ranges) implements Call<Call.Ok> {}

@@ -8,6 +8,7 @@ import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.switchover.SwitchoverCalls.BeginPass;
+import io.stillframe.backup.switchover.SwitchoverCalls.CheckCollections;
 import io.stillframe.backup.switchover.SwitchoverCalls.CommitMove;
 import io.stillframe.backup.switchover.SwitchoverCalls.DescribeSite;
 import io.stillframe.backup.switchover.SwitchoverCalls.EndRelay;
@@ -39,6 +40,7 @@ import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +74,7 @@ public final class SwitchoverService {
     /** Makes a node take the calls. The sender routes a request to its range's leader. */
     public static void serve(Cluster cluster, Function<Request, CompletableFuture<Response>> sender) {
         cluster.forwardToLeader(DescribeSite.class, Role.ADMIN);
+        cluster.forwardToLeader(CheckCollections.class, Role.ADMIN);
         cluster.forwardToLeader(MatchRanges.class, Role.ADMIN);
         cluster.forwardToLeader(WarmStandby.class, Role.ADMIN);
         cluster.forwardToLeader(BeginPass.class, Role.ADMIN);
@@ -129,6 +132,10 @@ public final class SwitchoverService {
             throw Feature.SWITCHOVER.refusal();
         }
         term.requireTime();
+        if (departures.holdsPause()) {
+            // It is another command's, most likely one that has died, and soon ends one way or the other.
+            return Futures.delay(term.cluster().loop(), TICK.multipliedBy(2)).thenCompose(_ -> describe());
+        }
         return departures.estate().thenApply(estate -> {
             List<NodeStatus> live =
                     term.leader().nodes().stream().filter(NodeStatus::live).toList();
@@ -151,7 +158,8 @@ public final class SwitchoverService {
                     live.stream().anyMatch(node -> node.disk().nearlyFull()),
                     live.stream().mapToLong(NodeStatus::requestsPerSecond).sum(),
                     RestoreRanges.startsIn(term.leader()).pack(),
-                    estate);
+                    estate,
+                    term.cluster().has(Feature.COLLECTION_CHECKS));
         });
     }
 

@@ -8,12 +8,14 @@
  *       reached that time, so it has every write however it is opened.
  *   <li>The source commits that it has moved. Before that it goes on by itself after a few seconds, and afterwards never.
  *   <li>The standby opens.
- *   <li>The source saves its last writes, the new source takes the schedules over, and the former one follows it.
+ *   <li>The source saves its last writes, the new source takes the schedules over, and the former one follows it. Only the
+ *       last of these needs the command.
  * </ol>
  *
  * <ul>
  *   <li>The standby opens only on the word of a command that has seen step 3, and only if no pass was given up or overtaken.
  *   <li>The source keeps its keys as they are until the standby has opened. So the standby may give a relay up at any time before.
+ *   <li>From its pause until it follows, the source refuses every change to what the standby inherits.
  *   <li>Each call names the state that it expects, so a late copy does nothing. None needs a permit, which would add a round trip to the pause.
  * </ul>
  *

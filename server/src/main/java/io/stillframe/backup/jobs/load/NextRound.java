@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +48,28 @@ record NextRound(
         this(round, configuration, null);
     }
 
-    /** Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer. */
-    static Optional<NextRound> find(Archive archive, RestorePlan plan, boolean acceptsIncomplete, long now) {
+    /**
+     * Runs on a worker. It finds none only if the keys are exact, and the collection surely has nothing newer.
+     *
+     * @param mayLeap whether a round may go to a successor's full
+     */
+    static Optional<NextRound> find(
+            Archive archive, RestorePlan plan, boolean acceptsIncomplete, boolean mayLeap, long now) {
         Following following = plan.following();
         String source = requireNonNull(plan.source().cluster());
         boolean promoted = following.promotion() != Promotion.NONE;
+        // One that an earlier release started on incomplete backups goes on with them.
+        boolean accepts = acceptsIncomplete || plan.source().mayLackKeys();
+        Search search = new Search(source, plan.asOf(), !promoted, accepts, Set.copyOf(following.suspects()));
+        if (following.mixedWith() != null) {
+            // No changes lead on from keys that are partly another cluster's.
+            return toSuccessorsFull(archive, search, following)
+                    .or(() -> Optional.of(new NextRound(
+                            new Round(Way.REVERSAL, List.of(), plan.asOf(), false, 0, following.mixedWith()), null)));
+        }
         Follower.Latest latest = archive.follower().latest(source, following.savedUpTo(plan.asOf()), !promoted);
+        Supplier<Optional<NextRound>> leap = () ->
+                mayLeap && latest.changedHands() ? toSuccessorsFull(archive, search, following) : Optional.empty();
         Optional<NextRound> handover = latest.changedHands() && following.round() == null
                 ? toSuccessor(archive, source, plan.asOf())
                 : Optional.empty();
@@ -63,6 +80,10 @@ record NextRound(
                 .or(() -> doubtAboutOwner(archive, source))
                 .or(() -> promoted ? doubtAboutSuccessor(plan, latest, now) : Optional.empty());
         if (latest.asOf() <= plan.asOf() && doubt.isPresent()) {
+            Optional<NextRound> onward = leap.get();
+            if (onward.isPresent()) {
+                return onward;
+            }
             if (latest.changedHands()) {
                 archive.follower().requireOwnerIsOpen();
             }
@@ -71,12 +92,10 @@ record NextRound(
         if (latest.asOf() <= plan.asOf() && following.round() == null) {
             return Optional.empty();
         }
-        // One that an earlier release started on incomplete backups goes on with them.
-        boolean accepts = acceptsIncomplete || plan.source().mayLackKeys();
         Planner planner = new Planner(archive, plan, promoted && doubt.isEmpty() ? latest.asOf() : Long.MAX_VALUE);
-        Search search = new Search(source, plan.asOf(), !promoted, accepts, Set.copyOf(following.suspects()));
         Optional<NextRound> next = planner.onward(search.accepting(false))
                 .or(() -> accepts ? planner.onward(search) : Optional.empty())
+                .or(leap)
                 .or(() -> planner.again(search.avoidingNone()));
         if (next.isEmpty()) {
             archive.follower().requireNextIsOpen(search);
@@ -97,6 +116,23 @@ record NextRound(
                         && follower.wroteNothing(source, next.birth().asOf(), reached))
                 .map(next -> new NextRound(
                         new Round(Way.CHANGES, List.of(), next.birth().at(), false), next.configuration(), next));
+    }
+
+    /** For keys that are behind the fork, when the source's backups lead no further. */
+    private static Optional<NextRound> toSuccessorsFull(Archive archive, Search search, Following following) {
+        int turn = following.failures() / 2;
+        boolean careful = following.failures() > 0;
+        return Optional.ofNullable(archive.follower().fromOwnersFull(search, turn, careful))
+                .or(() -> Optional.ofNullable(archive.follower().fromOwnersFull(search.avoidingNone(), turn, careful)))
+                .map(chain -> new NextRound(
+                        new Round(
+                                Way.COMPARISON,
+                                chain.ids(),
+                                chain.asOf(),
+                                false,
+                                0,
+                                chain.backups().getLast().clusterId()),
+                        archive.configurationOf(chain)));
     }
 
     /** Whoever promotes it may not know that another cluster has already taken its first source's place. */

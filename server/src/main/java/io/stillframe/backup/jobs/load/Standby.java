@@ -53,7 +53,8 @@ import org.jspecify.annotations.Nullable;
  * a frozen node sends late cannot put an older value over a newer one.
  *
  * <p>Nothing fails a standby, since that would erase it. It goes as far as sound backups lead, and then waits and says why.
- * It goes on from a later full backup by comparing every key. It also compares if its source has lost writes that it may hold.
+ * It goes on from a later full backup, be it a successor's, by comparing every key.
+ * It also compares if its source has lost writes that it may hold.
  * It takes up a changed key from the path that its source uses. The designs that lost are in journal/standby.md.
  */
 public final class Standby {
@@ -214,7 +215,9 @@ public final class Standby {
                         Job rid = job.with(plan.caughtUpTo(plan.asOf()));
                         return completedFuture(round.last() ? rid.with(run.success()) : rid);
                     }
-                    Job reached = job.with(plan.caughtUpTo(round.asOf()));
+                    String successor = round.way() == Way.COMPARISON ? round.successor() : null;
+                    Job reached = job.with(
+                            successor == null ? plan.caughtUpTo(round.asOf()) : plan.handedTo(successor, round.asOf()));
                     return round.last() ? open(reached, run) : completedFuture(reached);
                 });
     }
@@ -294,6 +297,7 @@ public final class Standby {
                 job.id(), _ -> new OpenCollection(term.archives(), job.order().collection()));
         long now = term.time();
         long nowNanos = loop.nanoTime();
+        boolean mayLeap = term.cluster().has(Feature.SUCCESSORS_FULLS);
         CompletableFuture<Look> asked = collection.call(archive -> {
             if (last != null
                     && last.logNumber() > 0
@@ -303,7 +307,9 @@ public final class Standby {
             }
             long logNumber = archive.follower().logNumber();
             return new Look(
-                    NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), now), logNumber, nowNanos);
+                    NextRound.find(archive, job.restore(), job.order().acceptsIncomplete(), mayLeap, now),
+                    logNumber,
+                    nowNanos);
         });
         unlessStalled(collection, asked).whenComplete((look, failure) -> {
             if (failure != null) {

@@ -67,15 +67,23 @@ public record Following(
      * @param asOf the source's time that the keys have once it is done
      * @param last whether the keys open after it
      * @param triedTo the later time of a failed round that it replaces, or 0
+     * @param successor if not null, its backups and its time are that cluster's, which is the source once it is done
      */
     public record Round(
             Way way,
             List<String> chain,
             long asOf,
             boolean last,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long triedTo) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long triedTo,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String successor) {
         public Round(Way way, List<String> chain, long asOf, boolean last) {
             this(way, chain, asOf, last, 0);
+        }
+
+        public Round(Way way, List<String> chain, long asOf, boolean last, long triedTo) {
+            this(way, chain, asOf, last, triedTo, null);
         }
 
         /** The latest time that some key may be at until it is done. */
@@ -124,6 +132,11 @@ public record Following(
         return relayedFrom == 0 ? reached : Math.min(relayedFrom, reached);
     }
 
+    /** The cluster whose state some keys may have already, in place of the source's. */
+    public @Nullable String mixedWith() {
+        return round == null ? null : round.successor();
+    }
+
     public boolean isCarefulAt(long reached) {
         return reached < carefulBefore;
     }
@@ -147,7 +160,7 @@ public record Following(
     public Following stoppedBy(String reason, boolean forKey) {
         Round unplanned = round == null || round.way() == Way.EXPIRY
                 ? null
-                : new Round(Way.UNPLANNED, List.of(), round.furthest(), false);
+                : new Round(Way.UNPLANNED, List.of(), round.furthest(), false, 0, round.successor());
         boolean roundFailed = round != null && round.way() != Way.UNPLANNED;
         return new Following(
                 rounds,
