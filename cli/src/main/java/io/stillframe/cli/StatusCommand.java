@@ -10,6 +10,7 @@ import io.stillframe.protocol.StillframeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 @Command(name = "status", description = "Show the cluster's health.")
@@ -24,7 +25,11 @@ final class StatusCommand extends ClusterAction {
     private List<String> notes(Admin.Status status) {
         List<String> notes = new ArrayList<>();
         try {
-            notes.addAll(standbys());
+            if (status.role() == null) {
+                notes.addAll(standbys());
+            } else if (status.role().note() != null) {
+                notes.add(status.role().note());
+            }
             if (status.backupLagSeconds() != null || !status.protections().isEmpty()) {
                 notes.addAll(borrowedFulls());
             }
@@ -34,6 +39,7 @@ final class StatusCommand extends ClusterAction {
         }
     }
 
+    /** For a metadata leader of 0.8.0 or earlier. */
     private List<String> standbys() {
         return cluster().callBriefly(new JobCalls.ListJobs()).jobs().stream()
                 .filter(job -> job.lagSeconds() != null && !job.state().isFinal())
@@ -63,6 +69,7 @@ final class StatusCommand extends ClusterAction {
     private static String summary(Admin.Status status) {
         return new Table()
                 .field("Cluster", status.clusterId())
+                .field("Role", role(status.role()))
                 .field(
                         "Ranges",
                         Text.count(status.ranges()) + " (" + status.underReplicatedRanges() + " under-replicated, "
@@ -78,6 +85,13 @@ final class StatusCommand extends ClusterAction {
                         "Oldest unproved span",
                         status.unprovedSeconds() == null ? null : Text.seconds(status.unprovedSeconds()))
                 .toString();
+    }
+
+    private static @Nullable String role(Admin.@Nullable RoleInfo role) {
+        if (role == null) {
+            return null;
+        }
+        return role.lagSeconds() == null ? role.name() : role.name() + ", " + Text.seconds(role.lagSeconds()) + " behind";
     }
 
     static String nodeTable(List<NodeStatus> nodes) {

@@ -6,6 +6,7 @@ import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.Span;
+import io.stillframe.rpc.Hello;
 import io.stillframe.rpc.RpcCaller;
 import io.stillframe.rpc.Self;
 import io.stillframe.runtime.Futures;
@@ -73,6 +74,7 @@ final class Attachments implements Pause.Owner {
     private final Set<Attachment> spares = new CopyOnWriteArraySet<>();
 
     private final AtomicLong interruptions = new AtomicLong();
+    private final AtomicLong firstOpening = new AtomicLong(Hello.NEW_CLIENT);
     private @Nullable Attachment expected;
     private boolean dialling;
 
@@ -193,7 +195,7 @@ final class Attachments implements Pause.Owner {
 
     @Override
     public CompletableFuture<Boolean> isOpen(FindSuccessor.Successor cluster) {
-        RpcCaller caller = new RpcCaller(environment, loop, self, new ClusterPin(cluster.clusterId(), other -> {}));
+        RpcCaller caller = new RpcCaller(environment, loop, self, new ClusterPin(cluster.clusterId(), firstOpening, other -> {}));
         return caller.askAny(cluster.addresses(), new FindSuccessor(), SILENCE).handle((reply, failure) -> {
             caller.close();
             return FindSuccessor.Reply.OPEN.equals(reply);
@@ -255,7 +257,7 @@ final class Attachments implements Pause.Owner {
 
     private Attachment attach(
             @Nullable String clusterId, List<String> addresses, AtomicLong highestSeen, long formerTime) {
-        ClusterPin pin = new ClusterPin(clusterId, options.onRestore() == null ? other -> {} : originSearch::ask);
+        ClusterPin pin = new ClusterPin(clusterId, firstOpening, options.onRestore() == null ? other -> {} : originSearch::ask);
         return Attachment.open(
                 environment, loop, options.withAddresses(addresses), self, highestSeen, pin, formerTime, this);
     }

@@ -214,6 +214,7 @@ final class Pause {
             if (!hasMoved) {
                 refuse(reply.explanation(owner::usableAddresses));
                 owner.onClosed();
+                lookBackLater(request);
             }
         });
     }

@@ -40,6 +40,8 @@ public final class Frames {
                 Codec.writeRequest(FrameKind.REQUEST.start(HEADER_BYTES).writeVarint(id), request);
         if (request instanceof Request.Attempt attempt) {
             out.writeLong(attempt.firstSentAt());
+        } else if (request instanceof Request.Get get && get.forResults()) {
+            out.writeBoolean(get.inMultiGet()).writeBoolean(true);
         } else if (request instanceof Request.Get get && get.inMultiGet()) {
             out.writeBoolean(true);
         }
@@ -50,7 +52,7 @@ public final class Frames {
     public static Request readRequest(ByteReader in) {
         Request request = Codec.readRequest(in);
         if (request instanceof Request.Get get && in.hasMore()) {
-            return new Request.Get(get.keys(), get.asOf(), in.readBoolean());
+            return new Request.Get(get.keys(), get.asOf(), in.readBoolean(), in.hasMore() && in.readBoolean());
         }
         return request instanceof Request.Attempt attempt && in.hasMore()
                 ? attempt.withFirstSentAt(in.readLong())

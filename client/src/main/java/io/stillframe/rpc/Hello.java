@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param format the version of what nodes replicate to each other: log entries and replica data
  * @param linkTo the node that a peer link is meant for, or {@link RangeDescriptor#NO_NODE} on other connections
  * @param application false for a node, even one that has no id yet, and for an operator.
+ * @param opening a node's {@link io.stillframe.protocol.FindSuccessor.Reply#undeclaredSince}. A client gives that of the first node
+ *     that it met, or {@link #NEW_CLIENT}. Releases before 0.8.1 give none, which counts as 0
  */
 public record Hello(
-        Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
+        Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application, long opening) {
+    public static final long NEW_CLIENT = -1;
+
     public static final Support PROTOCOL = new Support(2, 2);
     public static final Support FORMAT = new Support(5, 3);
     public static final Support FORMAT_SINCE_V080 = new Support(FORMAT.version, 4);
@@ -31,6 +35,11 @@ public record Hello(
         public String toString() {
             return oldest + " to " + version;
         }
+    }
+
+    public Hello(
+            Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
+        this(protocol, format, clusterId, nodeId, linkTo, clock, application, 0);
     }
 
     public static Hello of(Self self, int linkTo) {
@@ -60,12 +69,17 @@ public record Hello(
                 .writeVarint(linkTo)
                 .writeLong(clock)
                 .writeBoolean(application)
+                .writeLong(opening)
                 .toBytes();
     }
 
     /** The same, for a caller that may only learn that it has been removed. */
     public Hello withAnyFormat() {
-        return new Hello(protocol, FORMAT, clusterId, nodeId, linkTo, clock, application);
+        return new Hello(protocol, FORMAT, clusterId, nodeId, linkTo, clock, application, opening);
+    }
+
+    public Hello withOpening(long other) {
+        return new Hello(protocol, format, clusterId, nodeId, linkTo, clock, application, other);
     }
 
     /** Whether its sender knows {@link FrameKind#RELAY} and {@link FrameKind#RELAYED}. */
@@ -114,7 +128,8 @@ public record Hello(
                 in.readInt(),
                 in.readInt(),
                 in.readLong(),
-                !in.hasMore() || in.readBoolean());
+                !in.hasMore() || in.readBoolean(),
+ in.hasMore() ? in.readLong() : 0);
     }
 
     private static Support readSupport(ByteReader in) {

@@ -103,7 +103,7 @@ public final class RpcConnection {
         this.loop = loop;
         openedAtNanos = loop.nanoTime();
         connection = network.connect(address, loop, new Inbound());
-        connection.send(Hello.of(self, RangeDescriptor.NO_NODE).toFrame());
+        connection.send(Hello.of(self, RangeDescriptor.NO_NODE).withOpening(check.opening()).toFrame());
         startTicking();
     }
 
@@ -251,6 +251,7 @@ public final class RpcConnection {
             close(objection);
             return;
         }
+        check.onMet(node.opening());
         if (relayTo != RangeDescriptor.NO_NODE) {
             askToRelay(node);
             return;

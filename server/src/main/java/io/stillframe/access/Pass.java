@@ -344,7 +344,8 @@ public final class Pass {
 
     private static Role leastRole(Request request) {
         return switch (request) {
-            case Request.Get _, Request.Time _ -> Role.READ;
+            case Request.Get get -> get.forResults() ? Role.NODE : Role.READ;
+            case Request.Time _ -> Role.READ;
             case Request.Attempt _ -> Role.WRITE;
             case Request.Scan scan -> scan.restoreJob() == Request.NO_JOB ? Role.READ : Role.NODE;
             default -> Role.NODE;

@@ -6,6 +6,7 @@ import io.stillframe.meta.Admin.Description;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.rpc.server.RequestWatcher;
 import io.stillframe.runtime.Futures;
 import io.stillframe.slow.Diagnosis;
@@ -49,6 +50,7 @@ public final class Console implements AutoCloseable {
         Site site = new Site(
                 describe,
                 catchingUp,
+                this::notice,
                 this::askLeader,
                 this::whySlow,
                 this::scannedBytes,
@@ -79,6 +81,11 @@ public final class Console implements AutoCloseable {
         if (listener != null) {
             listener.close().awaitUninterruptibly();
         }
+    }
+
+    private FindSuccessor.@Nullable Reply notice() {
+        Cluster joined = cluster;
+        return joined == null ? null : joined.settings().fence();
     }
 
     private CompletableFuture<Diagnosis> whySlow() {

@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.net.Tls;
@@ -59,7 +58,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
         } else if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
             send(context, HttpAnswer.text(METHOD_NOT_ALLOWED, "This port is read-only: use GET."));
         } else {
-            site.get(new QueryStringDecoder(request.uri()).rawPath(), role(context))
+            site.get(request.uri(), role(context))
                     .exceptionally(failure -> HttpAnswer.text(SERVICE_UNAVAILABLE, Futures.messageOf(failure)))
                     .thenAccept(page -> send(context, page));
         }

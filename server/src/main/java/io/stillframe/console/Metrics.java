@@ -12,6 +12,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.console.ConsoleCalls.Figures;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
+import io.stillframe.history.RoleKind;
 import io.stillframe.meta.Admin.Description;
 import io.stillframe.meta.NodeStatus;
 import io.stillframe.net.Tls;
@@ -38,7 +39,7 @@ final class Metrics {
     }
 
     /** Without figures from the metadata leader, their metrics are left out rather than repeated stale. */
-    HttpAnswer scrape(Description node, long scannedBytes, @Nullable Figures figures) {
+    HttpAnswer scrape(Description node, RoleKind role, long scannedBytes, @Nullable Figures figures) {
         PrometheusRegistry registry = new PrometheusRegistry();
         writes.register(registry);
         requests.register(registry);
@@ -46,6 +47,10 @@ final class Metrics {
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
         gauge(registry, "serving", "Whether this node serves requests").set(node.serving() ? 1 : 0);
+        Gauge roles = gauge(registry, "role", "1 for the cluster's role, as this node has last heard it", "role");
+        for (RoleKind kind : RoleKind.values()) {
+            roles.labelValues(kind.toString()).set(kind == role ? 1 : 0);
+        }
         gauge(registry, "awaited_nodes", "Missing peers that this node's replicas wait for, as after a reboot")
                 .set(node.awaitedNodes().size());
         gauge(registry, "metadata_up", "Whether the metadata leader answered this node")

@@ -6,10 +6,13 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.stillframe.history.RoleKind;
 import io.stillframe.meta.Admin.Description;
 import io.stillframe.meta.PeerWait;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Json;
 import io.stillframe.slow.Diagnosis;
 import java.io.IOException;
@@ -39,6 +42,7 @@ final class Site {
 
     private final Supplier<Description> node;
     private final Supplier<@Nullable String> catchingUp;
+    private final Supplier<FindSuccessor.@Nullable Reply> notice;
     private final Leader leader;
     private final Supplier<CompletableFuture<Diagnosis>> whySlow;
     private final Supplier<CompletableFuture<Long>> scannedBytes;
@@ -49,6 +53,7 @@ final class Site {
     Site(
             Supplier<Description> node,
             Supplier<@Nullable String> catchingUp,
+            Supplier<FindSuccessor.@Nullable Reply> notice,
             Leader leader,
             Supplier<CompletableFuture<Diagnosis>> whySlow,
             Supplier<CompletableFuture<Long>> scannedBytes,
@@ -56,6 +61,7 @@ final class Site {
             Executor worker) {
         this.node = node;
         this.catchingUp = catchingUp;
+        this.notice = notice;
         this.leader = leader;
         this.whySlow = whySlow;
         this.scannedBytes = scannedBytes;
@@ -64,12 +70,14 @@ final class Site {
     }
 
     /** The role is null for a caller who showed no certificate, such as a load balancer's probe. */
-    CompletableFuture<HttpAnswer> get(String path, @Nullable Role role) {
+    CompletableFuture<HttpAnswer> get(String uri, @Nullable Role role) {
+        QueryStringDecoder asked = new QueryStringDecoder(uri);
+        String path = asked.rawPath();
         if (path.equals("/healthz")) {
             return completedFuture(HttpAnswer.text(OK, "ok"));
         }
         if (path.equals("/readyz")) {
-            return completedFuture(readiness(node.get(), role));
+            return completedFuture(readiness(node.get(), asked.rawQuery().equals("node"), role));
         }
         if (role == null) {
             return completedFuture(HttpAnswer.text(FORBIDDEN, "Connect with a client certificate of this cluster."));
@@ -83,8 +91,10 @@ final class Site {
         };
     }
 
-    private HttpAnswer readiness(Description node, @Nullable Role role) {
+    /** Restarts are paced by the node alone, since a standby's are too. Earlier releases ignore the query, and answer just that. */
+    private HttpAnswer readiness(Description node, boolean ofNodeAlone, @Nullable Role role) {
         String obstacle = catchingUp.get();
+        String ofCluster = ofNodeAlone ? null : awaitedOfCluster(notice.get());
         String reason;
         if (!node.serving()) {
             reason = node.waitingFor();
@@ -94,17 +104,27 @@ final class Site {
             reason = obstacle;
         } else if (!node.awaitedNodes().isEmpty()) {
             reason = PeerWait.describe(node.awaitedNodes());
+        } else if (ofCluster != null) {
+            reason = ofCluster;
         } else {
             return HttpAnswer.text(OK, "ready");
         }
         return HttpAnswer.text(SERVICE_UNAVAILABLE, role == null ? "not ready" : "not ready: waiting for " + reason);
     }
 
+    private static @Nullable String awaitedOfCluster(FindSuccessor.@Nullable Reply notice) {
+        RoleKind role = RoleKind.of(notice);
+        if (!role.takesClients()) {
+            return "the cluster to serve; its role is " + role;
+        }
+        return notice != null && notice.undeclaredSince() != 0 ? "`stillframe declare-successor`" : null;
+    }
+
     private CompletableFuture<HttpAnswer> scrape(Description node) {
         return leader.ask(new ConsoleCalls.GetFigures(node.id()))
                 .exceptionally(_ -> null)
                 .thenCombineAsync(
-                        scannedBytes.get(), (figures, scanned) -> metrics.scrape(node, scanned, figures), worker);
+                        scannedBytes.get(), (figures, scanned) -> metrics.scrape(node, RoleKind.of(notice.get()), scanned, figures), worker);
     }
 
     private CompletableFuture<HttpAnswer> overview(Role role) {

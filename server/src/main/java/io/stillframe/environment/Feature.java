@@ -50,7 +50,10 @@ public enum Feature {
     SUCCESSORS_FULLS(Release.V0_8_1, "taking a standby that is behind a fork to the successor's full"),
 
     TRANSACTION_PRINTS(
-            Release.V0_8_1, "knowing a Redis transaction again at another node, long after its reply was lost");
+            Release.V0_8_1, "knowing a Redis transaction again at another node, long after its reply was lost"),
+
+    /** A metadata leader of 0.8.0 would leave the nodes with an outdated one. */
+    CLUSTER_ROLES(Release.V0_8_1, "telling every node the cluster's role");
 
     private final int release;
     private final String description;

@@ -7,6 +7,7 @@ import io.stillframe.environment.Knob;
 import io.stillframe.feed.ChangeReader.ReadStretches;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.flow.Reservation;
+import io.stillframe.history.RoleKind;
 import io.stillframe.meta.Cluster;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.ChangePage;
@@ -67,10 +68,18 @@ public final class ChangeFeed {
     public static void serve(Cluster cluster, Ranges ranges, Admission admission, MemoryBudget memory, Clock clock) {
         cluster.handle(ReadStretches.class, Role.NODE, new ChangeReader(cluster, ranges, admission)::answer);
         ChangeFeed feed = new ChangeFeed(cluster, memory, clock);
-        cluster.handle(ReadChanges.class, Role.READ, call -> feed.answer(feed.unlessClosed(call)));
+        cluster.handle(ReadChanges.class, Role.READ, feed::answerClient);
         cluster.handle(RejoinCalls.ReadDropped.class, Role.ADMIN, call -> feed.answer(call.changes()));
-        cluster.handle(FindFeedStart.class, Role.NODE, start -> feed.answerUnread(feed.unlessClosed(start.call())));
+        cluster.handle(FindFeedStart.class, Role.NODE, start -> feed.answerUnread(start.call()));
         cluster.handle(ChangeCalls.ReadNewestChanges.class, Role.ADMIN, feed::answerNewest);
+    }
+
+    private CompletableFuture<ChangePage> answerClient(ReadChanges call) {
+        requireOpen();
+        return answer(call).thenApply(page -> {
+            requireOpen();
+            return page;
+        });
     }
 
     private CompletableFuture<ChangePage> answer(ReadChanges call) {
@@ -89,12 +98,13 @@ public final class ChangeFeed {
     }
 
     private CompletableFuture<ChangePage> answerUnread(ReadChanges call) {
+        requireOpen();
         Filling filling = new Filling(new PageDraft(startOf(call), call.limit()), call);
         filling.skip();
         return filling.result;
     }
 
-    private ReadChanges unlessClosed(ReadChanges call) {
+    private void requireOpen() {
         FindSuccessor.Reply fence = cluster.settings().fence();
         if (fence != null && fence.closedBecause() != null) {
             throw new StillframeException(
@@ -102,7 +112,10 @@ public final class ChangeFeed {
                     "the feed has ended, since this cluster is closed: " + fence.closedBecause()
                             + ". Scan the keys there, and start a feed from the scan's time");
         }
-        return call;
+        if (RoleKind.of(fence).isShut()) {
+            throw new StillframeException(
+                    ErrorCode.UNAVAILABLE, "this cluster is a standby, and has no feed; see `stillframe status`");
+        }
     }
 
     private FeedCursor startOf(ReadChanges call) {

@@ -111,6 +111,7 @@ public final class Admin {
     /**
      * The cluster's health. Figures are about a second old.
      *
+     * @param role null from a release before 0.8.1
      * @param underReplicatedRanges ranges that can lose fewer nodes than the replication setting promises
      * @param unavailableRanges ranges without a live majority
      * @param unknownRanges ranges of which the metadata leader has yet to hear. They count as under-replicated too
@@ -120,6 +121,7 @@ public final class Admin {
      */
     public record Status(
             String clusterId,
+            @Nullable RoleInfo role,
             int metaLeader,
             List<Integer> metaVoters,
             int ranges,
@@ -135,6 +137,15 @@ public final class Admin {
             Double unprovedSeconds,
 
             List<String> warnings) {}
+
+    /**
+     * Whether the cluster serves.
+     *
+     * @param name of a {@link io.stillframe.history.RoleKind}
+     * @param note a sentence on a role that no warning explains
+     * @param lagSeconds on a standby that follows, the age of the state that it holds
+     */
+    public record RoleInfo(String name, @Nullable String note, @Nullable Double lagSeconds) {}
 
     /** Lists every node that has not been removed. */
     public record ListNodes() implements Call<Nodes> {}

@@ -128,6 +128,9 @@ public interface MetaLeader {
     /** Adds a source of warnings to {@code status}, such as missed backups. */
     void addWarnings(Supplier<List<String>> source);
 
+    /** Says where {@code status} finds the cluster's role. */
+    void reportRole(Supplier<Admin.RoleInfo> source);
+
     /** Says where {@code status} finds the lag of continuous backup, in seconds. */
     void reportBackupLag(Supplier<@Nullable Double> source);
 

@@ -27,6 +27,11 @@ public final class UpgradeCalls {
         }
     }
 
+    /** The metadata leader asks its jobs whether the cluster would close for a successor, once it could. */
+    public record FindClaim() implements Call<Claim> {}
+
+    public record Claim(@Nullable String obstacle) {}
+
     /** The node that is called saves it, since the metadata leader may still run the previous release. */
     public record HoldUpgrade() implements Directive<UpgradeStatus> {
         @Override

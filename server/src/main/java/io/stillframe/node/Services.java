@@ -128,6 +128,8 @@ final class Services implements AgentConfig.Host {
                 () -> new RpcCaller(environment, loop, self),
                 server.clientReach());
         fullPeers = new FullPeers(agent, ranges);
+        agent.watchSettings(settings -> ranges.door().heed(settings.fence()));
+        server.explainClosingWith(() -> agent.settings().fence());
         server.relayTo(replicas.roster()::addressOf);
         frontDoor = new FrontDoor(identity.nodeId(), ranges, fullPeers, loop, governor, watcher);
         ranges.watchFullDisks(frontDoor::hasFullDisk);
@@ -137,7 +139,6 @@ final class Services implements AgentConfig.Host {
                 .findRoutesWith(ranges::route)
                 .afterEachAnswer(frontDoor)
                 .onRequest(frontDoor::serve);
-        server.explainClosingWith(() -> agent.settings().fence());
         agent.reportWarnings(files::warnings);
         agent.reportWarnings(() -> hasOldDisk() ? List.of(OLD_DISK) : List.of());
         dateLastDoubt(loop);

@@ -1,9 +1,11 @@
 package io.stillframe.slow;
 
 import io.stillframe.environment.Environment;
+import io.stillframe.history.RoleKind;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Member;
 import io.stillframe.net.Connection.Role;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.runtime.Futures;
 import java.nio.file.Path;
@@ -69,7 +71,9 @@ public final class Watch implements AutoCloseable {
                 answers,
                 environment::wallNanos);
         cluster.handle(SlowCalls.WhySlow.class, Role.READ, inquiry::whySlow);
-        cluster.handle(SlowCalls.TopKeys.class, Role.READ, _ -> inquiry.topKeys());
+        cluster.handle(SlowCalls.TopKeys.class, Role.READ, _ -> RoleKind.of(cluster.settings().fence()).isShut()
+                ? Futures.failed(ErrorCode.UNAVAILABLE, "this cluster serves no keys; see `stillframe status`")
+                : inquiry.topKeys());
         cluster.handle(
                 SlowCalls.CountRequests.class,
                 Role.NODE,

@@ -5,6 +5,7 @@ import { badge, bytes, count, duration, element, fill, millis, table, time, toMi
 
 const REFRESH_MILLIS = 2000;
 const DIAGNOSIS_MILLIS = 5000;
+const STANDBY_BEHIND_SECONDS = 120;
 const NEVER = "9223372036854775807";
 const ADMINS_ONLY = "Shown to admins only.";
 
@@ -19,13 +20,22 @@ function setHealth(kind, text, warnings) {
 
 function drawHealth(status) {
   const down = status.nodes.filter((node) => !node.live).length;
+  const { name: role = "serving", note, lag_seconds: lag } = status.role ?? {};
   const warnings = [
+    (role === "restoring" || role === "rejoining") && note,
+    role === "standby" && lag == null && "The standby holds no state to promote yet.",
+    lag > STANDBY_BEHIND_SECONDS && `The standby is ${duration(lag)} behind. Unless backups are that rare, look at its source.`,
     status.unavailable_ranges && `Ranges without a live majority: ${count(status.unavailable_ranges)}`,
     status.under_replicated_ranges && `Under-replicated ranges: ${count(status.under_replicated_ranges)}`,
     down && `Nodes down: ${count(down)}`,
     ...status.warnings,
   ].filter(Boolean);
-  setHealth(warnings.length ? "bad" : "good", warnings.length ? "needs attention" : "healthy", warnings);
+  const shown = [
+    role !== "serving" && `${role}, serves no keys`,
+    lag != null && `${duration(lag)} behind`,
+    warnings.length && "needs attention",
+  ].filter(Boolean);
+  setHealth(warnings.length ? "bad" : "good", shown.join(", ") || "healthy", warnings);
   fill("cluster", `cluster ${status.cluster_id}`);
 }
 

@@ -87,11 +87,13 @@ class OnlineRestoreInRepairTest extends OnlineFixture {
         takeOver(false);
         pass(3);
         restored.await(() -> restored.client.delete(key(KEYS - 2)));
+        // It has its route and its connection before the links slow down.
+        AsyncClient brief = restored.newClient(options -> options.withTimeout(Duration.ofSeconds(1)));
+        restored.await(() -> brief.get(key(KEYS - 2)));
         // A round trip to hear the time, and half of another.
         Stream.of(2, 3).forEach(id -> simulator.network().setExtraDelay(machine(id), machine(1), 100_000_000));
         restored.client.get(key(KEYS - 39));
         simulator.runFor(Duration.ofMillis(20));
-        AsyncClient brief = restored.newClient(options -> options.withTimeout(Duration.ofSeconds(1)));
         brief.put(key(KEYS - 1), VALUE);
         simulator.runFor(Duration.ofMillis(150));
         loseTwoNodes();

@@ -238,7 +238,8 @@ class SwitchoverTest extends ClusterFixture {
         standby.nodes.forEach(TestNode::cutPower);
         cluster.call(new JobCalls.PromoteJob(job, true));
         pass(15);
-        assertThat(cluster.await(() -> cluster.client.get(key(0))).isLive()).isTrue();
+        AsyncClient ofDrill = cluster.newClient(options -> options);
+        assertThat(cluster.await(() -> ofDrill.get(key(0))).isLive()).isTrue();
         assertRefused(() -> client.get(key(0)), ErrorCode.UNAVAILABLE, "");
     }
 

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
+import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Call;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Span;
@@ -36,7 +38,7 @@ final class TestCluster {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
     final List<TestNode> nodes = new ArrayList<>();
-    final AsyncClient client;
+    AsyncClient client;
     final Acknowledged acknowledged = new Acknowledged();
 
     private final Simulator simulator;
@@ -230,9 +232,13 @@ final class TestCluster {
         return until(job, shown -> shown.state().isFinal());
     }
 
+    /** A former source that is promoted or restored serves only new clients until it is declared the successor, so it gets one. */
     JobInfo completed(JobInfo job) {
         JobInfo ended = ended(job);
         assertThat(ended.state()).as("%s", ended).isEqualTo(JobState.COMPLETE);
+        if (ended.kind() == JobKind.RESTORE && call(new FindSuccessor()).undeclaredSince() != 0) {
+            client = newClient(options -> options);
+        }
         return ended;
     }
 

@@ -8,6 +8,7 @@ import io.stillframe.meta.Admin.Description;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.runtime.Futures;
 import io.stillframe.sim.Simulator;
 import io.stillframe.slow.Recorder;
@@ -19,9 +20,34 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteTest {
     private String catchingUp;
+    private FindSuccessor.Reply notice;
+
+    @ParameterizedTest
+    @CsvSource({
+        ", , 0, paused, 200",
+        ", standby, 0, standby, 503",
+        ", restoring, 0, restoring, 503",
+        "another has taken its place, , 0, closed, 503",
+        "another has taken its place, standby, 0, standby, 503",
+        ", serving, 7, serving, 503"
+    })
+    void clientsAreRoutedByTheClustersRoleAndRestartsArePacedWithoutIt(
+            String closedBecause, String role, long undeclaredSince, String shown, int code) {
+        Site site = siteOf(new Description(2, "cluster", true, null, List.of(), false));
+        notice = new FindSuccessor.Reply(closedBecause, null, role, undeclaredSince);
+
+        assertThat(site.get("/readyz", null).join().status().code()).isEqualTo(code);
+        assertThat(site.get("/readyz?node", null).join().status().code()).isEqualTo(200);
+        assertThat(new String(site.get("/metrics", Role.READ).join().body(), UTF_8))
+                .contains("stillframe_role{role=\"" + shown + "\"} 1");
+        catchingUp = "node 1 to answer";
+        assertThat(site.get("/readyz?node", null).join().status().code()).isEqualTo(503);
+    }
 
     @Test
     void aNodeThatServesIsReadyOnlyOnceItHasCaughtUp() {
@@ -87,6 +113,7 @@ class SiteTest {
         return new Site(
                 () -> node,
                 () -> catchingUp,
+                () -> notice,
                 none,
                 () -> Futures.failed(ErrorCode.UNAVAILABLE, "no diagnosis"),
                 () -> CompletableFuture.completedFuture(0L),

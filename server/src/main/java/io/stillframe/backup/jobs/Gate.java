@@ -1,7 +1,7 @@
 package io.stillframe.backup.jobs;
 
 import io.stillframe.backup.api.RestoreMode;
-import io.stillframe.backup.jobs.ledger.ClusterFence;
+import io.stillframe.backup.jobs.ledger.ClusterRole;
 import io.stillframe.backup.jobs.ledger.Ledger;
 import io.stillframe.backup.jobs.state.Job;
 import io.stillframe.backup.jobs.state.JobStore;
@@ -10,7 +10,6 @@ import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.environment.Feature;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,27 +18,34 @@ record Gate(Term term, JobStore store, Ledger ledger) {
 
     /** Any other job would back up nothing, or load keys that nobody could read. */
     void requireAllowed(Order order) {
-        ClusterFence fence = ledger.clusterFence();
-        if ((fence.isPaused() || fence.isClosed()) && order.kind().loadsKeys() && !order.restoresAllKeys()) {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "this cluster is paused or closed, so nobody would get those keys; see `stillframe status`");
-        }
-        if (fence.isErased() && !order.restoresAllKeys()) {
-            throw new StillframeException(ErrorCode.ERR, ClusterFence.ERASED);
-        }
-        if (!order.restoresAllKeys()
-                && store.unfinished().stream().anyMatch(job -> job.order().hasRejoined())) {
-            throw new StillframeException(
-                    ErrorCode.ERR, "this cluster is a standby, and takes no other job. Check --addr");
+        String objection = order.restoresAllKeys() ? null : objectionTo(order);
+        if (objection != null) {
+            throw new StillframeException(ErrorCode.ERR, objection);
         }
         if (order.mode() == RestoreMode.REJOIN && !term.cluster().has(Feature.REJOINING)) {
             throw Feature.REJOINING.refusal();
         }
-        if (ledger.isGated() && !order.restoresAllKeys()) {
-            throw new StillframeException(
-                    ErrorCode.ERR, "this cluster takes no other job until a restore of all keys is complete");
+    }
+
+    /** No job loads keys beside one that restores all, which the coordinator sees to. */
+    private @Nullable String objectionTo(Order order) {
+        if (ledger.isGated()) {
+            return "this cluster takes no other job until a restore of all keys is complete";
         }
+        ClusterRole role = ledger.role();
+        return switch (role) {
+            case ClusterRole.Paused _, ClusterRole.Closed _ ->
+                order.kind().loadsKeys()
+                        ? "this cluster is paused or closed, so nobody would get those keys; see `stillframe status`"
+                        : null;
+            case ClusterRole.Erased _, ClusterRole.Gated _ ->
+                "this cluster takes no such job, because " + role.explanation();
+            case ClusterRole.Standby(long job, long _) ->
+                store.require(job).order().hasRejoined() || ledger.clusterFence().isErased()
+                        ? "this cluster is a standby, and takes no other job. Check --addr"
+                        : null;
+            case ClusterRole.Serving _, ClusterRole.Opening _, ClusterRole.Restoring _, ClusterRole.Rejoining _ -> null;
+        };
     }
 
     /** The job that an earlier {@code init --restore} with this order started, unless that came to nothing. */
@@ -72,12 +78,5 @@ record Gate(Term term, JobStore store, Ledger ledger) {
                 || (source == null
                         ? asked.equals(restore.order().collection().cluster())
                         : asked.strip().equals(source));
-    }
-
-    List<String> warnings() {
-        return ledger.isGated() && !store.isRestoringAllKeys()
-                ? List.of("the cluster serves nothing until it has been restored, and no restore is running."
-                        + " Run `stillframe init --restore URI` again")
-                : List.of();
     }
 }

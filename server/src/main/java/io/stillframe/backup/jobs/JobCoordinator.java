@@ -115,8 +115,7 @@ public final class JobCoordinator {
                 .open();
         new SuccessorWatch(term, coordinator.store, coordinator.ledger, schedules).start();
         new SuccessorDesk(term, coordinator.store, coordinator.ledger).open();
-        coordinator.ledger.clusterFence().start(coordinator.store, coordinator.ledger);
-        term.leader().addWarnings(coordinator.gate::warnings);
+        coordinator.ledger.clusterFence().start(coordinator.ledger);
         SavedUnsettled.serve(term);
         new Janitor(term, coordinator.store).start();
         Chore<Job> watching = new Chore<>(job -> "job " + job.id(), coordinator::watch);

@@ -7,6 +7,7 @@ import io.stillframe.archive.Archive;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.SuccessorClaims;
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.jobs.ledger.ClusterRole;
 import io.stillframe.backup.jobs.ledger.Ledger;
 import io.stillframe.backup.jobs.ledger.Ledger.Source;
 import io.stillframe.backup.jobs.ledger.OwnerWatch;
@@ -17,6 +18,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branches;
+import io.stillframe.meta.Changes;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Origin;
@@ -52,7 +54,7 @@ final class SuccessorDesk {
     }
 
     private FindOrigin.Reply findOrigin() {
-        Source row = ledger.source();
+        Source row = foreignSource();
         return row == null
                 ? new FindOrigin.Reply(null, null)
                 : new FindOrigin.Reply(row.successor() ? originOf(row) : null, row.restoredFrom());
@@ -60,22 +62,18 @@ final class SuccessorDesk {
 
     /** A word given in advance would still stand when the standby is promoted for a drill. */
     private CompletableFuture<Origin> declare(RecoveryCalls.DeclareSuccessor call) {
-        Source row = ledger.source();
+        Source row = foreignSource();
         if (row == null) {
             throw new StillframeException(
                     ErrorCode.ERR,
-                    "no restore of all keys is complete on this cluster, so it is the successor of none. Check --addr, wait for the restore, or promote the standby");
+                    "no restore of all keys from another cluster's backups is complete on this one, so it is the successor of none. Check --addr, wait for the restore, or promote the standby");
         }
-        if (!call.undo() && (ledger.clusterFence().isClosed() || store.isRestoringAllKeys())) {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "this cluster serves no keys, so it can take no other's place. Check --addr, and see `stillframe status`");
-        }
+        requireServing(call);
         Location collection = collectionOf(row);
         CompletableFuture<?> watched = collection != null && call.takeOver() && !call.force() && !call.undo()
                 ? new OwnerWatch(term, ledger, collection).requireNoneSeen()
                 : CompletableFuture.allOf();
-        return watched.thenCompose(_ -> claim(row, call)).thenApply(rival -> {
+        return watched.thenCompose(_ -> claim(row, call)).thenCompose(rival -> {
             if (rival.isPresent() && !call.undo()) {
                 throw new StillframeException(
                         ErrorCode.ERR,
@@ -85,11 +83,27 @@ final class SuccessorDesk {
             if (!row.equals(ledger.source())) {
                 throw new StillframeException(ErrorCode.ERR, "another restore has ended meanwhile. Repeat the command");
             }
-            ledger.noteDeclared(
-                            row, !call.undo(), collectionOf(row), term.leader().changes())
-                    .commit();
-            return originOf(row);
+            requireServing(call);
+            Changes changes = ledger.noteDeclared(
+                    row, !call.undo(), collectionOf(row), term.leader().changes());
+            return (call.undo() ? changes.commit() : ledger.clusterFence().admitEarlierClients(changes))
+                    .thenApply(_ -> originOf(row));
         });
+    }
+
+    /** Releases before 0.8.1 also noted a restore of the cluster's own backups. */
+    private @Nullable Source foreignSource() {
+        Source row = ledger.source();
+        return row == null || row.restoredFrom().equals(term.cluster().clusterId()) ? null : row;
+    }
+
+    private void requireServing(RecoveryCalls.DeclareSuccessor call) {
+        ClusterRole role = ledger.role();
+        if (!call.undo() && !(role instanceof ClusterRole.Serving || role instanceof ClusterRole.Paused)) {
+            throw new StillframeException(
+                    ErrorCode.ERR,
+                    "this cluster serves no keys, so it can take no other's place. Check --addr, and see `stillframe status`");
+        }
     }
 
     /**
@@ -108,10 +122,11 @@ final class SuccessorDesk {
         List<String> rivals = new CopyOnWriteArrayList<>();
         CompletableFuture<Optional<String>> claimed = collection == null
                 ? Futures.failed(ErrorCode.ERR, "the collection that was restored is no longer on record")
-                : term.archives().call(collection, archive -> {
+                : term.archives().callWithin(CLAIM_TIMEOUT, "the claim", collection, (archive, patience) -> {
                     requireRestored(archive, collection, row.restoredFrom());
                     SuccessorClaims.Claim standing = archive.successorClaims(row.restoredFrom())
                             .change(present -> {
+                                patience.require();
                                 if (call.undo()) {
                                     return Optional.of(SuccessorClaims.Claim.NONE)
                                             .filter(_ -> own.equals(present.successor()));
@@ -127,7 +142,7 @@ final class SuccessorDesk {
                             });
                     return Optional.ofNullable(standing.successor());
                 });
-        return Futures.withTimeout(term.cluster().loop(), claimed, CLAIM_TIMEOUT, "the claim")
+        return claimed
                 .thenApply(successor -> successor.filter(not(own::equals)))
                 .exceptionally(failure -> {
                     if (!call.undo() && !call.takeOver()) {

@@ -2,51 +2,51 @@ package io.stillframe.backup.jobs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.stillframe.archive.format.SuccessorClaims;
-import io.stillframe.archive.format.SuccessorClaims.Numbered;
-import io.stillframe.backup.api.Pace;
-import io.stillframe.backup.jobs.ledger.ClusterFence;
+import io.stillframe.backup.jobs.ledger.ClusterRole;
 import io.stillframe.backup.jobs.ledger.Ledger;
 import io.stillframe.backup.jobs.state.JobStore;
 import io.stillframe.backup.jobs.state.KnownSaved;
 import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.jobs.state.Term;
-import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
-import io.stillframe.backup.work.Strays;
 import io.stillframe.environment.Feature;
+import io.stillframe.meta.Lookout;
+import io.stillframe.meta.Lookout.Dismissed;
 import io.stillframe.meta.MetaTable;
+import io.stillframe.meta.UpgradeCalls;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes this cluster once another has been declared its successor. It looks for claims in the collections that have its backups.
- *
- * <p>Only a claim from after it last became the source counts, and no two clocks are compared to tell that. Either the claim's
- * fork is later in this cluster's own time, or the claim was not there when this cluster first looked. See journal/own-stop.md.
+ * Closes this cluster once another has been declared its successor. It looks for claims in the collections that have its backups,
+ * and {@link ClaimLook} judges them. A cluster that has come from 0.7.1 cannot close until its upgrade is final, and so holds that up.
  */
 final class SuccessorWatch {
+    static final Duration PERIOD = Duration.ofSeconds(10);
+
     private static final Logger LOG = LoggerFactory.getLogger(SuccessorWatch.class);
     private static final Duration TICK = Duration.ofMillis(250);
-    private static final Duration PERIOD = Duration.ofSeconds(10);
+    private static final Duration OPERATOR_PATIENCE = Duration.ofSeconds(3);
     private static final int COLLECTIONS_MAX = 32;
-
-    /** The claims up to this number in that collection stop nothing, for as long as the cluster has been the source since then. */
-    record Dismissed(long sourceSince, String collectionId, int number) {}
-
-    private record Found(Numbered newest, @Nullable String collectionId) {}
 
     private static final class Watched {
         private final OpenCollection collection;
-        private boolean looking;
+        private CompletableFuture<?> looking = CompletableFuture.allOf();
+
+        /** A claim that counts, while the cluster cannot close. */
+        private @Nullable ClaimLook unheeded;
 
         Watched(OpenCollection collection) {
             this.collection = collection;
@@ -59,6 +59,7 @@ final class SuccessorWatch {
     private final SavedSchedules schedules;
     private final MetaTable<Dismissed> dismissed;
     private final Map<String, Watched> watched = new TreeMap<>();
+    private List<ClaimLook> seenBeforeReopening = List.of();
     private long lookedSince = -1;
     private long lookedAtNanos;
 
@@ -72,16 +73,32 @@ final class SuccessorWatch {
 
     void start() {
         term.repeatWithTime(TICK, this::tick);
+        ledger.clusterFence().onReopen(this::beforeReopening);
+        term.leader().addWarnings(this::warnings);
+        term.leader()
+                .handle(
+                        UpgradeCalls.FindClaim.class,
+                        _ -> briefly(lookAround())
+                                .thenApply(_ -> new UpgradeCalls.Claim(
+                                        warnings().stream().findFirst().orElse(null))));
         term.leader().ended().thenRun(() -> watched.values().forEach(each -> each.collection.close()));
     }
 
     private void tick() {
-        long nowNanos = term.cluster().loop().nanoTime();
-        if (!mayClose() || (lookedSince == sourceSince() && nowNanos - lookedAtNanos < PERIOD.toNanos())) {
-            return;
+        if (isWatching()
+                && (lookedSince != sourceSince()
+                        || term.cluster().loop().nanoTime() - lookedAtNanos >= PERIOD.toNanos())) {
+            lookAround();
+        }
+    }
+
+    private CompletableFuture<?> lookAround() {
+        if (lookedSince != sourceSince()) {
+            seenBeforeReopening.forEach(this::dismiss);
+            seenBeforeReopening = List.of();
         }
         lookedSince = sourceSince();
-        lookedAtNanos = nowNanos;
+        lookedAtNanos = term.cluster().loop().nanoTime();
         List<String> uris = collections();
         for (String uri : List.copyOf(watched.keySet())) {
             if (!uris.contains(uri)) {
@@ -91,7 +108,23 @@ final class SuccessorWatch {
         List.copyOf(dismissed.rows().keySet()).stream()
                 .filter(uri -> !uris.contains(uri))
                 .forEach(this::forget);
-        uris.forEach(this::look);
+        Lookout lookout = lookout();
+        return CompletableFuture.allOf(
+                lookout.places().stream().map(place -> look(place, lookout)).toArray(CompletableFuture[]::new));
+    }
+
+    private Lookout lookout() {
+        long since = sourceSince();
+        return new Lookout(
+                ledger.forks().bornAt(),
+                since,
+                collections().stream()
+                        .sorted()
+                        .map(uri -> {
+                            Dismissed row = dismissed.get(uri);
+                            return new Lookout.Place(uri, row != null && row.sourceSince() == since ? row : null);
+                        })
+                        .toList());
     }
 
     /** Those with the newest backups first. A successor may have been restored from a copy. */
@@ -109,57 +142,82 @@ final class SuccessorWatch {
                 .toList();
     }
 
-    private void look(String uri) {
-        Watched place = watched.computeIfAbsent(
-                uri,
-                _ -> new Watched(new OpenCollection(
-                        term.archives(), new Location(uri, null, null, null, false, Pace.USUAL, false))));
-        if (place.looking) {
+    private Watched watch(String uri) {
+        return watched.computeIfAbsent(
+                uri, _ -> new Watched(new OpenCollection(term.archives(), ClaimLook.locationOf(uri))));
+    }
+
+    private CompletableFuture<?> look(Lookout.Place place, Lookout lookout) {
+        Watched watching = watch(place.uri());
+        if (watching.looking.isDone()) {
+            Dismissed before = dismissed.get(place.uri());
+            watching.looking = read(place)
+                    .thenAccept(found -> {
+                        if (isWatching()
+                                && lookout.sourceSince() == sourceSince()
+                                && Objects.equals(before, dismissed.get(place.uri()))) {
+                            heed(watching, found, place, lookout);
+                        }
+                    })
+                    .exceptionally(failure -> {
+                        LOG.debug("No claim could be read in {}: {}", place.uri(), Futures.messageOf(failure));
+                        return null;
+                    });
+        }
+        return watching.looking;
+    }
+
+    private CompletableFuture<Optional<ClaimLook>> read(Lookout.Place place) {
+        String own = term.cluster().clusterId();
+        return watch(place.uri()).collection.call(archive -> Optional.ofNullable(ClaimLook.at(archive, own, place)));
+    }
+
+    /** A share that is not mounted has no claims, so a first look counts only in the collection that it saw. */
+    private void heed(Watched watching, Optional<ClaimLook> news, Lookout.Place place, Lookout lookout) {
+        ClaimLook found = news.orElse(null);
+        if (found == null) {
             return;
         }
-        place.looking = true;
-        long since = sourceSince();
-        Dismissed row = dismissed.get(uri);
-        Dismissed known = row != null && row.sourceSince() == since ? row : null;
-        String own = term.cluster().clusterId();
-        place.collection
-                .call(archive -> {
-                    Numbered newest = archive.successorClaims(own).newestAfter(known == null ? 0 : known.number());
-                    boolean isNews = known == null || newest.number() > known.number();
-                    return new Found(newest, isNews ? Strays.idOf(archive) : null);
-                })
-                .thenAccept(found -> {
-                    if (mayClose() && since == sourceSince()) {
-                        heed(uri, found, known);
-                    }
-                })
-                .whenComplete((_, failure) -> {
-                    place.looking = false;
-                    if (failure != null) {
-                        LOG.debug("No claim could be read in {}: {}", uri, Futures.messageOf(failure));
+        String successor = found.successor(term.cluster().clusterId(), lookout);
+        if (successor != null && mayClose()) {
+            LOG.warn("This cluster stops serving keys: {}", found.reason());
+            ledger.clusterFence().close(successor, found.reason());
+        } else if (successor != null) {
+            watching.unheeded = found;
+        } else if (found.collectionId() != null) {
+            watching.unheeded = null;
+            if (place.dismissed() == null || found.isNew()) {
+                dismiss(found);
+            } else {
+                forget(found.uri());
+            }
+        }
+    }
+
+    /** The claims that stand now are those which the operator overrules. One that is made a moment later counts. */
+    private CompletableFuture<?> beforeReopening() {
+        List<ClaimLook> seen = new ArrayList<>();
+        return briefly(CompletableFuture.allOf(collections().stream()
+                        .map(uri -> read(new Lookout.Place(uri, null)).thenAccept(found -> found.ifPresent(seen::add)))
+                        .toArray(CompletableFuture[]::new)))
+                .thenRun(() -> {
+                    seenBeforeReopening = List.copyOf(seen);
+                    if (!mayClose()) {
+                        Stream.concat(unheeded(), seen.stream()).toList().forEach(this::dismiss);
+                        watched.values().forEach(each -> each.unheeded = null);
                     }
                 });
     }
 
-    /** A share that is not mounted has no claims, so a first look counts only in the collection that it saw. */
-    private void heed(String uri, Found found, @Nullable Dismissed known) {
-        SuccessorClaims.Claim claim = found.newest().claim();
-        String id = found.collectionId();
-        boolean isNew = known != null && known.collectionId().equals(id);
-        if (claim.successor() != null && claim.forkedAt() != null && (isNew || claim.forkedAt() >= sourceSince())) {
-            String why = "cluster " + claim.successor() + " has been declared its successor in " + uri;
-            LOG.warn("This cluster stops serving keys: {}", why);
-            ledger.clusterFence().close(claim.successor(), why);
-        } else if (id != null && (known == null || isNew)) {
-            term.leader()
-                    .changes()
-                    .put(
-                            dismissed,
-                            uri,
-                            new Dismissed(sourceSince(), id, found.newest().number()))
-                    .commit();
-        } else if (id != null) {
-            forget(uri);
+    private CompletableFuture<?> briefly(CompletableFuture<?> looks) {
+        return Futures.withTimeout(term.cluster().loop(), looks, OPERATOR_PATIENCE, "a look for claims")
+                .handle((_, _) -> true);
+    }
+
+    private void dismiss(ClaimLook found) {
+        Dismissed row = found.dismissed(sourceSince());
+        if (row != null) {
+            term.leader().changes().put(dismissed, found.uri(), row).commit();
         }
     }
 
@@ -167,13 +225,28 @@ final class SuccessorWatch {
         term.leader().changes().delete(dismissed, uri).commit();
     }
 
-    /** A switchover that has paused the cluster decides for itself. */
+    private Stream<ClaimLook> unheeded() {
+        return watched.values().stream().flatMap(each -> Stream.ofNullable(each.unheeded));
+    }
+
+    private List<String> warnings() {
+        return unheeded()
+                .filter(_ -> !mayClose())
+                .map(found ->
+                        "the upgrade cannot be finalized, since this cluster would then close: %s. If that one serves, stop this one. Otherwise run `stillframe reopen`"
+                                .formatted(found.reason()))
+                .toList();
+    }
+
+    /** A switchover that has paused the cluster decides for itself. The claim brings back a closing that a repair has lost. */
+    private boolean isWatching() {
+        ClusterRole role = ledger.role();
+        return role instanceof ClusterRole.Serving
+                || (role instanceof ClusterRole.Closed closed && closed.successor() == null);
+    }
+
     private boolean mayClose() {
-        ClusterFence fence = ledger.clusterFence();
-        return term.cluster().has(Feature.SWITCHOVER)
-                && !fence.isClosed()
-                && !fence.isPaused()
-                && !store.isRestoringAllKeys();
+        return term.cluster().has(Feature.SWITCHOVER);
     }
 
     private long sourceSince() {

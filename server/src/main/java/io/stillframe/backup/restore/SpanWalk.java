@@ -6,6 +6,7 @@ import io.stillframe.protocol.Span;
 import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -44,17 +45,24 @@ public final class SpanWalk {
     public static CompletableFuture<Void> over(
             Loop loop, Span span, List<Route> routes, Step step, BooleanSupplier stopped, int stepsAtOnce) {
         SpanWalk walk = new SpanWalk(loop, step, stopped, stepsAtOnce);
+        walk.parts.addAll(partsOf(span, routes));
+        walk.advance();
+        return walk.ended.thenAccept(_ -> {});
+    }
+
+    /** They tile the span, whatever the routes are. */
+    public static List<Span> partsOf(Span span, List<Route> routes) {
+        List<Span> parts = new ArrayList<>();
         Span rest = span;
         for (Route route : routes) {
             Key cut = route.range().span().start();
             if (rest.start().isBefore(cut) && rest.endsAfter(cut)) {
-                walk.parts.add(rest.withEnd(cut));
+                parts.add(rest.withEnd(cut));
                 rest = rest.withStart(cut);
             }
         }
-        walk.parts.add(rest);
-        walk.advance();
-        return walk.ended.thenAccept(_ -> {});
+        parts.add(rest);
+        return parts;
     }
 
     private void advance() {

@@ -5,9 +5,12 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.EncryptionKey;
+import io.stillframe.runtime.Futures;
 import io.stillframe.runtime.Loop;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -39,6 +42,17 @@ public record Archives(
                 return work.apply(archive);
             }
         });
+    }
+
+    /** The same with a timeout, after which the work does not begin, and writes nothing if it heeds its {@link Patience}. */
+    public <T> CompletableFuture<T> callWithin(
+            Duration timeout, String what, Location location, BiFunction<Archive, Patience, T> work) {
+        Patience patience = new Patience();
+        CompletableFuture<T> answer = call(location, archive -> {
+            patience.require();
+            return work.apply(archive, patience);
+        });
+        return Futures.withTimeout(loop(), answer, timeout, what).whenComplete((_, _) -> patience.end());
     }
 
     public CompletableFuture<Void> run(Location location, Consumer<Archive> work) {

@@ -2,6 +2,7 @@ package io.stillframe.meta.leader;
 
 import io.stillframe.access.User;
 import io.stillframe.history.Branch;
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.Founding;
 import io.stillframe.meta.MetaLeader;
@@ -50,6 +51,7 @@ final class JobLeader implements MetaLeader {
 
     /** This side's part of {@code status}. */
     record Report(
+            Admin.@Nullable RoleInfo role,
             long gcThreshold,
             List<Protection> protections,
             @Nullable Double backupLagSeconds,
@@ -63,6 +65,7 @@ final class JobLeader implements MetaLeader {
     private final CompletableFuture<Void> ended;
     private final Handlers handlers = new Handlers();
     private final List<Supplier<List<String>>> warningSources = new ArrayList<>();
+    private @Nullable Supplier<Admin.RoleInfo> role;
     private Supplier<@Nullable Double> backupLag = () -> null;
     private Supplier<@Nullable Double> unprovedAge = () -> null;
     private volatile long durableGcThreshold;
@@ -113,7 +116,7 @@ final class JobLeader implements MetaLeader {
         List<String> warnings =
                 warningSources.stream().flatMap(source -> source.get().stream()).toList();
         return rows.onceSettled(CompletableFuture.completedFuture(
-                new Report(gcThreshold(), protections(), backupLag.get(), unprovedAge.get(), warnings)));
+                new Report(role == null ? null : role.get(), gcThreshold(), protections(), backupLag.get(), unprovedAge.get(), warnings)));
     }
 
     @Override
@@ -291,6 +294,11 @@ final class JobLeader implements MetaLeader {
     @Override
     public void addWarnings(Supplier<List<String>> source) {
         warningSources.add(source);
+    }
+
+    @Override
+    public void reportRole(Supplier<Admin.RoleInfo> source) {
+        role = source;
     }
 
     @Override

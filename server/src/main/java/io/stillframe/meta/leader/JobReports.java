@@ -25,7 +25,7 @@ final class JobReports {
     JobReports(Loop loop, long gcThreshold, Supplier<CompletableFuture<JobLeader.Report>> source) {
         this.loop = loop;
         this.source = source;
-        this.last = new JobLeader.Report(gcThreshold, List.of(), null, null, List.of());
+        this.last = new JobLeader.Report(null, gcThreshold, List.of(), null, null, List.of());
     }
 
     CompletableFuture<JobLeader.Report> fetch() {
@@ -47,6 +47,6 @@ final class JobReports {
         List<String> warnings =
                 Stream.concat(Stream.of(STUCK), known.warnings().stream()).toList();
         return new JobLeader.Report(
-                known.gcThreshold(), known.protections(), known.backupLagSeconds(), known.unprovedSeconds(), warnings);
+                known.role(), known.gcThreshold(), known.protections(), known.backupLagSeconds(), known.unprovedSeconds(), warnings);
     }
 }

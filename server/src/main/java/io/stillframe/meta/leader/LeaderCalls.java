@@ -243,6 +243,7 @@ public final class LeaderCalls {
                 leader.nodeCommands.shortfall(singleNode ? 1 : leader.settings().get(Setting.REPLICATION_FACTOR));
         return new Admin.Status(
                 founding.clusterId(),
+                jobs.role(),
                 cluster.nodeId(),
                 directory.metaGroup().voters().stream().sorted().toList(),
                 directory.size(),

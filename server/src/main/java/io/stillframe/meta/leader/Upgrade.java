@@ -2,6 +2,7 @@ package io.stillframe.meta.leader;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.stillframe.environment.Feature;
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Cluster;
@@ -50,6 +51,7 @@ final class Upgrade {
     private static final Duration POLL_PAUSE = Duration.ofMillis(100);
     private static final Duration POLL_TIME = Duration.ofSeconds(5);
 
+    private final Cluster cluster;
     private final Founding founding;
     private final Rows rows;
     private final Members members;
@@ -63,6 +65,7 @@ final class Upgrade {
     private @Nullable Long upgradedNanos;
 
     Upgrade(Rows rows, Members members, Founding founding, Cluster cluster) {
+        this.cluster = cluster;
         this.founding = founding;
         this.rows = rows;
         this.members = members;
@@ -207,7 +210,10 @@ final class Upgrade {
                         () -> isFinal()
                                 || nodes(id -> members.isLive(id) && !answered.test(id))
                                         .isEmpty())
-                .<@Nullable String>thenApply(_ -> obstacle(answered));
+                .thenCompose(_ -> obstacle(answered) == null && !cluster.has(Feature.SWITCHOVER)
+                        ? Futures.on(loop, cluster.callLeader(new UpgradeCalls.FindClaim()))
+                        : completedFuture(new UpgradeCalls.Claim(null)))
+                .<@Nullable String>thenApply(claim -> claim.obstacle() == null ? obstacle(answered) : claim.obstacle());
     }
 
     private CompletableFuture<Void> pollUntil(long startNanos, BooleanSupplier done) {

@@ -51,6 +51,7 @@ import io.stillframe.range.reshape.RangeMerges;
 import io.stillframe.range.reshape.Remnants;
 import io.stillframe.range.reshape.Tombstones;
 import io.stillframe.range.serve.Confirmations;
+import io.stillframe.range.serve.Door;
 import io.stillframe.range.serve.EarlyReads;
 import io.stillframe.range.serve.HeldLeases;
 import io.stillframe.range.serve.LocalTimelines;
@@ -90,6 +91,7 @@ final class LoopParts implements Replica.Events {
     final Mending mending;
     final Inbox inbox;
     final Confirmations confirmations;
+    final Door door;
     final Reads reads;
     final Requests ofOneRange;
     final Transactions requests;
@@ -225,7 +227,8 @@ final class LoopParts implements Replica.Events {
                 comparisons,
                 confirmations);
 
-        reads = new Reads(node, replicas, shared.store, clock, mending, confirmations);
+        door = new Door(replicas);
+        reads = new Reads(node, replicas, shared.store, clock, mending, confirmations, door);
         ofOneRange = new Requests(
                 services,
                 replicas,

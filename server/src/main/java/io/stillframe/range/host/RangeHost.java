@@ -48,6 +48,7 @@ import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaScheduler;
 import io.stillframe.range.replica.ReplicaTable;
 import io.stillframe.range.reshape.RangeChanger;
+import io.stillframe.range.serve.Door;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.RangeStore;
 import io.stillframe.runtime.Loop;
@@ -256,7 +257,16 @@ public final class RangeHost implements Ranges, AutoCloseable {
 
     @Override
     public void serve(Request request, Consumer<Response> reply) {
-        parts.requests.serve(request, reply);
+        Response refusal = request instanceof Request.Attempt attempt ? parts.door.refusalOf(attempt) : null;
+        if (refusal == null) {
+            parts.requests.serve(request, reply);
+        } else {
+            reply.accept(refusal);
+        }
+    }
+
+    public Door door() {
+        return parts.door;
     }
 
     @Override

@@ -28,6 +28,7 @@
  *   <tr><td>What a read shows, and for how long that holds</td><td>{@code Reads}, {@code SnapshotGet}, {@code Read}</td></tr>
  *   <tr><td>When a get shows that a key has expired</td><td>{@code Expiry}</td></tr>
  *   <tr><td>What is refused while an outage is on probation</td><td>{@code LagScreen}</td></tr>
+ *   <tr><td>What a closed cluster or a standby refuses</td><td>{@code Door}</td></tr>
  *   <tr><td>Keys that an online restore has yet to load</td><td>{@code UnloadedKeys}</td></tr>
  *   <tr><td>Conditions that only the leader can evaluate</td><td>{@code Watches}</td></tr>
  *   <tr><td>When a write may be logged, or answered</td><td>{@code WritePath}, {@code StampLines}</td></tr>

@@ -116,7 +116,7 @@ final class Participant {
                     && outcome instanceof WriteOutcome.TookEffect done
                     && done.range().contains(resolve.span())) {
                 requests.serve(
-                        new Request.Get(resolve.wanted(), resolve.commit()),
+                        Request.Get.ofResults(resolve.wanted(), resolve.commit()),
                         read -> reply.accept(read instanceof Response.Values ? read : done.toResponse()));
             } else {
                 reply.accept(outcome.toResponse());

@@ -66,7 +66,7 @@ final class Results {
         while (keys.hasNext()) {
             Part next = keys.next();
             if (!WriteEvaluator.keysRead(next.write().withConditions(List.of())).isEmpty()) {
-                coordinator.send(new Request.Get(List.of(next.firstKey()), commit - 1), before -> {
+                coordinator.send(Request.Get.ofResults(List.of(next.firstKey()), commit - 1), before -> {
                     if (before instanceof Response.Values values) {
                         evaluate(next, commit, values.versions().getFirst());
                         rebuildRest(keys, commit);

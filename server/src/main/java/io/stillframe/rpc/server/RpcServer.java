@@ -139,6 +139,12 @@ public final class RpcServer implements AutoCloseable {
         return this;
     }
 
+    /** See {@link FindSuccessor.Reply#undeclaredSince}. */
+    long undeclaredSince() {
+        FindSuccessor.Reply notice = fence.get();
+        return notice == null ? 0 : notice.undeclaredSince();
+    }
+
     /** A client of 0.7.1 retries UNAVAILABLE until a write has expired, and then reports the expiry. With DISK_FULL it reports UNAVAILABLE at once. */
     Response explained(Request request, Response response) {
         FindSuccessor.Reply notice = FailureKind.CLUSTER_CLOSED.matches(response) ? fence.get() : null;

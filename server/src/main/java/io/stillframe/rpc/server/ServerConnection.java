@@ -14,6 +14,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.Limits;
 import io.stillframe.protocol.RangeDescriptor;
+import io.stillframe.protocol.ReadChanges;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Route;
@@ -41,6 +42,11 @@ final class ServerConnection implements Network.Receiver {
     private static final Response NO_ROOM_TO_RECEIVE = new Response.Failure(
             ErrorCode.OVERLOADED, "too many large requests are arriving at this node; retry after a pause");
 
+    private static final Response UNDECLARED = new Response.Failure(
+            ErrorCode.UNAVAILABLE,
+            "this cluster has been promoted or restored since the client knew it, and may be a drill. It serves such clients, and all"
+                    + " of 0.8.0 or earlier, once `stillframe declare-successor` has been run there");
+
     private enum Phase {
         GREETING,
         REQUESTS,
@@ -62,6 +68,10 @@ final class ServerConnection implements Network.Receiver {
     private volatile Pass pass;
     private boolean counted;
     private boolean isRelayed;
+
+    /** The one undeclared opening whose history the caller may use, if it is a Java client. */
+    private long opening;
+
     private @Nullable Hello hello;
     private @Nullable Relay relay;
     private ClientReach.@Nullable Client client;
@@ -170,7 +180,7 @@ final class ServerConnection implements Network.Receiver {
         if (caller.opensLink()) {
             pass.requireRole(Role.NODE, "OpenLink");
         }
-        Hello own = Hello.of(server.self, RangeDescriptor.NO_NODE);
+        Hello own = Hello.of(server.self, RangeDescriptor.NO_NODE).withOpening(server.undeclaredSince());
         boolean isMember = caller.nodeId() != RangeDescriptor.NO_NODE
                 && server.bans().verdictOn(caller.nodeId()) != Bans.Verdict.CALLER_REMOVED;
         String objection = (isMember ? own : own.withAnyFormat()).objectionTo(caller);
@@ -188,6 +198,7 @@ final class ServerConnection implements Network.Receiver {
             }
         }
         hello = caller;
+        opening = caller.opening() == Hello.NEW_CLIENT ? own.opening() : caller.opening();
         if (caller.application()) {
             client = server.clientReach().new Client();
             client.onHeard();
@@ -247,7 +258,9 @@ final class ServerConnection implements Network.Receiver {
         switch (FrameKind.read(in)) {
             case REQUEST -> {
                 long id = in.readVarint();
-                if (frame.length > Limits.ORDINARY_KEYS_MAX && Codec.isLargeRequest(in.copy())) {
+                if (isOfAnotherHistory()) {
+                    respondOrClose(id, UNDECLARED);
+                } else if (frame.length > Limits.ORDINARY_KEYS_MAX && Codec.isLargeRequest(in.copy())) {
                     onLargeRequest(id, in, cost);
                 } else {
                     onRequest(id, Frames.readRequest(in), ownLoop);
@@ -258,6 +271,11 @@ final class ServerConnection implements Network.Receiver {
             case RELAYED -> actFor(Relay.readBearer(in), in.readString());
             default -> throw ByteReader.malformed("a frame is neither a request nor a call");
         }
+    }
+
+    private boolean isOfAnotherHistory() {
+        long undeclared = client == null ? 0 : server.undeclaredSince();
+        return undeclared != 0 && undeclared != opening;
     }
 
     /** Later requests may overtake it. A write that had to follow it is refused for that, and its client retries. */
@@ -349,6 +367,11 @@ final class ServerConnection implements Network.Receiver {
         String name = in.readString();
         byte[] json = in.readBytes();
         ByteBuffer cargo = readCargo.apply(in);
+        if (name.equals(ReadChanges.class.getSimpleName()) && isOfAnotherHistory()) {
+            respondOrClose(id, UNDECLARED);
+            onEnd.run();
+            return;
+        }
         Backlog.Part backlog = cargo.hasRemaining() ? backlogs.cargo : backlogs.calls;
         if (!admit(id, backlog, cost)) {
             onEnd.run();

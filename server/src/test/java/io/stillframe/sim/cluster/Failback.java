@@ -13,10 +13,12 @@ import io.stillframe.client.ScanPage;
 import io.stillframe.meta.Admin;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
+import io.stillframe.runtime.Futures;
 import io.stillframe.sim.Simulator;
 import io.stillframe.sim.history.Ledger;
 import java.time.Duration;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -76,12 +79,29 @@ final class Failback {
             backUp(successor, true);
         }
         ScanPage wanted = successor.terminal().scanUnlessClosed().orElseThrow();
+        former.terminal().shutCheck.mayOpen();
         former.terminal().call(new JobCalls.PromoteJob(job.job(), false));
         JobInfo promoted = await(former, job, shown -> shown.state().isFinal());
         assertThat(promoted.state()).as("%s", promoted).isEqualTo(JobState.COMPLETE);
+        awaitNotice();
+        former.terminal().restartClient();
         requireKeys("the keys of a former source that is promoted", wanted);
         simulator.count("failbacks");
         return promoted.asOf();
+    }
+
+    /** A client that first meets a node which has not heard of the promotion counts as an earlier one. */
+    private void awaitNotice() {
+        for (String address : former.world().shape().addresses()) {
+            former.terminal()
+                    .await(
+                            "every node to hear of the promotion",
+                            _ -> former.terminal()
+                                    .sendTo(address, new FindSuccessor())
+                                    .thenCompose(notice -> notice.closedBecause() == null
+                                            ? CompletableFuture.allOf()
+                                            : Futures.failed(ErrorCode.UNAVAILABLE, "it has yet to")));
+        }
     }
 
     static void write(Site site) {
@@ -193,6 +213,7 @@ final class Failback {
                 assertThat(begun.job().error()).contains("the destination is unavailable");
                 continue;
             }
+            former.terminal().shutCheck.expectShut();
             requireSaved(begun.dropped(), command.read(begun.dropped()));
             if (simulator.chance(0.15)) {
                 simulator.count("rejoins whose command was cut off");
@@ -210,6 +231,7 @@ final class Failback {
             }
             former.terminal().call(new JobCalls.CancelJob(begun.job().job()));
             await(former, begun.job(), shown -> shown.state().isFinal());
+            former.terminal().shutCheck.mayOpen();
             former.terminal().call(new RecoveryCalls.Reopen());
             simulator.runFor(Duration.ofSeconds(simulator.pick(List.of(0, 12))));
             requireKeys("the keys after a rejoin that was cancelled", before);

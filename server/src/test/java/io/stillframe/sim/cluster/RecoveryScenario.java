@@ -77,6 +77,7 @@ public final class RecoveryScenario {
                         : new JobCalls.StartStandby(
                                 new JobCalls.StartRestore(requestId, Jobs.URI, null, JobCalls.NEWEST, Key.EMPTY))));
         watch(job);
+        terminal.shutCheck.mayOpen();
         boolean atOnce = simulator.chance(0.3);
         long newestBackup = source.newestBackup();
         terminal.call(
@@ -111,6 +112,9 @@ public final class RecoveryScenario {
                 source.setPrunes(true);
             }
             reached = shown.asOf();
+            if (gated || shown.lagSeconds() != null) {
+                terminal.shutCheck.expectShut();
+            }
             tryScan()
                     .ifPresent(seen -> assertThat(gated || !seen.isEmpty())
                             .as("a read of a standby: %s", seen)

@@ -105,6 +105,9 @@ final class StandbyCluster implements Activity {
         assertThat(shown.state()).as("%s", shown).isEqualTo(JobState.RUNNING);
         assertThat(shown.asOf()).as("the standby's time").isGreaterThanOrEqualTo(job.asOf());
         job = shown;
+        if (shown.lagSeconds() != null) {
+            terminal.shutCheck.expectShut();
+        }
         if (simulator.chance(0.3)) {
             simulator.count("promotions amid faults");
             promote(simulator.chance(0.5));
@@ -113,6 +116,7 @@ final class StandbyCluster implements Activity {
 
     private void promote(boolean atOnce) {
         long due = atOnce ? job.asOf() : newestBackup();
+        terminal.shutCheck.mayOpen();
         terminal.call(new JobCalls.PromoteJob(job.job(), atOnce));
         job = jobs.finish(job);
         simulator.count("promotions");

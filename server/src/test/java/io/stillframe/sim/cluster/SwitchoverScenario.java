@@ -133,6 +133,7 @@ public final class SwitchoverScenario {
         await(
                 "the standby's first load",
                 () -> standby.terminal.call(new JobCalls.ShowJob(job.job())).lagSeconds() != null);
+        standby.terminal.shutCheck.expectShut();
     }
 
     public void run() {
@@ -298,6 +299,10 @@ public final class SwitchoverScenario {
 
     private void note(Step step) {
         simulator.log(() -> "SWITCHOVER " + step);
+        if (step == Step.OPENING) {
+            source.terminal.shutCheck.expectShut();
+            standby.terminal.shutCheck.mayOpen();
+        }
     }
 
     private Consumer<Step> ambush(SimProcess command) {

@@ -26,16 +26,25 @@ final class Terminal {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
+    final ShutCheck shutCheck;
+
     private final Simulator simulator;
+    private final SimProcess process;
     private final List<String> addresses;
     private final Loop loop;
-    private final AsyncClient client;
+    private AsyncClient client;
 
     Terminal(World world) {
         simulator = world.simulator();
         addresses = world.shape().addresses();
-        SimProcess process = simulator.newMachine("operator").start();
+        process = simulator.newMachine("operator").start();
         loop = process.newLoop("client");
+        shutCheck = new ShutCheck(world);
+        restartClient();
+    }
+
+    /** A former source that is promoted serves only new clients, until it is declared the successor. */
+    void restartClient() {
         client = new AsyncClient(process, loop, ClientOptions.of(addresses).withTimeout(PATIENCE));
     }
 

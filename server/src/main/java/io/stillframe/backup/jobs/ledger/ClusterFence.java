@@ -1,48 +1,49 @@
 package io.stillframe.backup.jobs.ledger;
 
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.jobs.ledger.ClusterRole.Change;
 import io.stillframe.backup.jobs.state.Job;
 import io.stillframe.backup.jobs.state.JobStore;
+import io.stillframe.backup.jobs.state.Phase;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.restore.SpanWalk;
 import io.stillframe.environment.Feature;
+import io.stillframe.history.RoleKind;
+import io.stillframe.meta.Admin;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.FindSuccessor.Successor;
-import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.state.FenceToken;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shuts clients out of the whole cluster: for a moment during a switchover, or for good once another cluster has taken its
- * place. Jobs work beneath it, as they do behind the gate.
+ * The owner of the cluster's {@linkplain #role role}, which it tells every node. Its fence shuts clients out of the whole cluster: for a
+ * moment during a switchover, or for good once another cluster has taken its place. Jobs work beneath it, as they do behind the gate.
  *
  * <p>A change is committed before any range hears of it, and has a higher token than the last. So every leader finishes the
- * change that it finds, and a late request of an earlier one does nothing. See journal/switchover.md.
+ * change that it finds, and a late request of an earlier one does nothing. See journal/switchover.md and journal/one-role.md.
  */
 public final class ClusterFence {
-    public static final String ERASED =
-            "this cluster is closed, and its keys were erased when its standby job was cancelled."
-                    + " Run `stillframe restore URI`, with --follow to make it a standby again";
-
     private static final String KEY = "fence";
 
     /** Clients wait for the last range, and meanwhile the nodes have little else to do. */
     public static final int RANGES_AT_ONCE = 1024;
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
-    private static final Duration REPAIR_CHECK_PERIOD = Duration.ofMillis(100);
+    private static final Duration REVIEW_PERIOD = Duration.ofMillis(100);
 
     /** @param addresses null unless the successor has every acknowledged write, so that clients may follow */
     record Closed(String successor, String why, @Nullable Successor addresses) {}
@@ -66,41 +67,77 @@ public final class ClusterFence {
         boolean stands() {
             return paused || closed != null;
         }
-
-        FindSuccessor.@Nullable Reply notice() {
-            if (paused) {
-                return new FindSuccessor.Reply(null, destination);
-            }
-            return closed == null ? null : new FindSuccessor.Reply(closed.why(), closed.addresses());
-        }
     }
 
     /** It holds while the fence's {@code reopenedAt} is the same. */
     record Erased(long reopenedAt) {}
 
     private final Term term;
+    private final JobStore store;
+    private final BooleanSupplier gated;
+    private final EarlierClients earlierClients;
     private final StandbyUsers users;
     private final MetaTable<Erased> erased;
     private final MetaTable<Row> table;
     private final List<Supplier<CompletableFuture<?>>> beforeReopening = new ArrayList<>();
     private CompletableFuture<Void> settling = CompletableFuture.allOf();
+    private CompletableFuture<?> telling = CompletableFuture.allOf();
+    private @Nullable FenceWalk walk;
     private boolean sawRepair;
 
-    ClusterFence(Term term) {
+    ClusterFence(Term term, JobStore store, Forks forks, BooleanSupplier gated) {
         this.term = term;
+        this.store = store;
+        this.gated = gated;
+        earlierClients = new EarlierClients(term, forks);
         users = new StandbyUsers(term.leader());
         table = term.leader().table("cluster-fence.1", Row.class);
         erased = term.leader().table("erased-while-closed.1", Erased.class);
     }
 
     /** Call it once, as the term begins. */
-    public void start(JobStore store, Ledger ledger) {
+    public void start(Ledger ledger) {
         if (!row().settled()) {
             settling = settle(row(), CompletableFuture.allOf());
         }
-        term.leader().handle(RecoveryCalls.Reopen.class, _ -> reopen(store));
-        term.leader().addWarnings(() -> warnings(store));
-        term.repeatWithTime(REPAIR_CHECK_PERIOD, () -> renewAfterRepair(ledger.isRepairing()));
+        term.leader().handle(RecoveryCalls.Reopen.class, _ -> reopen());
+        term.leader().addWarnings(this::warnings);
+        term.leader().reportRole(this::describe);
+        term.repeatWithTime(REVIEW_PERIOD, () -> renewAfterRepair(ledger.isRepairing()));
+        term.leader().repeat(REVIEW_PERIOD, this::tellOfChanges);
+    }
+
+    public ClusterRole role() {
+        Row row = row();
+        Job job = store.unfinished().stream().filter(Job::closesAllKeys).findFirst().orElse(null);
+        // A job that is still making its checks may yet be refused, and has closed nothing.
+        if (job != null && (job.phase() != Phase.PREPARING || row.closed() != null || gated.getAsBoolean())) {
+            return roleUnder(job, row);
+        }
+        if (row.closed() != null) {
+            return isErased()
+                    ? new ClusterRole.Erased()
+                    : new ClusterRole.Closed(row.closed().successor(), row.closed().why());
+        }
+        if (isForgotten()) {
+            return new ClusterRole.Closed(null, "it was closed before `range repair`");
+        }
+        if (gated.getAsBoolean()) {
+            return new ClusterRole.Gated();
+        }
+        return row.paused() ? new ClusterRole.Paused() : new ClusterRole.Serving();
+    }
+
+    private static ClusterRole roleUnder(Job job, Row row) {
+        if ((job.succeeds() || job.isIrrevocable()) && !row.stands()) {
+            return new ClusterRole.Opening(job.id());
+        }
+        if (job.order().mode() == RestoreMode.REJOIN) {
+            return new ClusterRole.Rejoining(job.id());
+        }
+        return job.order().mode().follows()
+                ? new ClusterRole.Standby(job.id(), job.phase() == Phase.FOLLOWING ? job.asOf() : 0)
+                : new ClusterRole.Restoring(job.id());
     }
 
     public boolean isClosed() {
@@ -133,8 +170,50 @@ public final class ClusterFence {
         return isClosed() && new Erased(reopenedAt()).equals(erased.get(KEY));
     }
 
-    void noteErased(Changes changes) {
-        changes.put(erased, KEY, new Erased(reopenedAt()));
+    /** Adds to the commit that ends a restore. */
+    void noteEnd(Job restore, Changes changes) {
+        if (isErasedBy(restore)) {
+            changes.put(erased, KEY, new Erased(reopenedAt()));
+        }
+    }
+
+    /** Call it before a job that was given up lifts its own fence. Clients that are on their way must not find an empty cluster. */
+    public CompletableFuture<?> closeIfErased(Job restore) {
+        if (!isErasedBy(restore) || isClosed()) {
+            return isErasedBy(restore) ? settling.copy() : CompletableFuture.allOf();
+        }
+        String source = Objects.requireNonNull(restore.sourceCluster());
+        return close(source, "the switchover from cluster " + source + " has been given up");
+    }
+
+    /** Behind the gate a cluster stays shut anyway. */
+    private boolean isErasedBy(Job restore) {
+        boolean isAwaited = earlierClients.mayBeSentHere()
+                && restore.order().mode() == RestoreMode.FOLLOW
+                && restore.sourceCluster() != null
+                && !gated.getAsBoolean();
+        return (restore.order().hasRejoined() || isAwaited) && !restore.succeeds() && !restore.isOutcomeUnknown();
+    }
+
+    /** Call it before a restore opens any key, so that the nodes know which clients to serve. */
+    public CompletableFuture<?> beforeOpening(Job restore) {
+        if (!restore.order().restoresAllKeys()) {
+            return CompletableFuture.allOf();
+        }
+        return commitAndTell(earlierClients.noteOpening(restore, isClosed(), term.leader().changes()));
+    }
+
+    /** Commits the changes that declare this cluster the successor. */
+    public CompletableFuture<?> admitEarlierClients(Changes changes) {
+        return commitAndTell(earlierClients.noteDeclared(changes));
+    }
+
+    /** A switchover's clients are waiting, and as a rule it has nothing to tell. */
+    private CompletableFuture<?> commitAndTell(Changes changes) {
+        changes.commit();
+        FindSuccessor.Reply told = term.leader().settings().fence();
+        boolean matters = earlierClients.undeclaredSince() != 0 || (told != null && told.undeclaredSince() != 0);
+        return matters && !isForgotten() ? tell() : CompletableFuture.allOf();
     }
 
     /** Every change raises it. */
@@ -164,6 +243,7 @@ public final class ClusterFence {
 
     /** Gives a time after the last write. If it is closed already, the earlier reason stays. */
     public CompletableFuture<Long> close(String successorCluster, String why) {
+        role().require(Change.CLOSE);
         CompletableFuture<?> doubted = users.doubt();
         CompletableFuture<Void> closed = isClosed()
                 ? settling.copy()
@@ -177,12 +257,17 @@ public final class ClusterFence {
 
     /** Closes it in one commit with the changes, and sends clients to a successor that has all their writes. */
     public CompletableFuture<Void> redirect(Successor successor, Changes changes) {
+        role().require(Change.HAND_OVER);
         String why = "it has been switched over to cluster " + successor.clusterId();
         return change(false, null, new Closed(successor.clusterId(), why, successor), changes);
     }
 
     /** Has clients wait. Completes once no write can land. */
     public CompletableFuture<Void> pause(@Nullable Successor destination, Changes changes) {
+        role().require(Change.PAUSE);
+        if (role() instanceof ClusterRole.Standby) {
+            earlierClients.noteSentHere(changes);
+        }
         return change(true, destination, row().closed(), changes);
     }
 
@@ -193,11 +278,13 @@ public final class ClusterFence {
 
     /** Safe to repeat, and free if it has never stood. */
     public CompletableFuture<Void> open() {
+        role().require(Change.OPEN);
         return row().stands() ? change(false, null, null, term.leader().changes()) : settling.copy();
     }
 
     /** The same while it stands over a complete restore from another cluster. One entry in each range then lifts all fences. */
     public CompletableFuture<Void> openBornAt(long visibleAt) {
+        role().require(Change.OPEN);
         return change(false, null, null, visibleAt, term.leader().changes());
     }
 
@@ -251,9 +338,10 @@ public final class ClusterFence {
             return;
         }
         FindSuccessor.Reply before = term.leader().settings().fence();
-        CompletableFuture<?> told = term.leader().noteFence(row.notice());
-        // Nodes explain a closed cluster's refusals, and refuse its feeds, by what they have been told.
-        boolean tellsFirst = isOfClosed(before) != isOfClosed(row.notice());
+        FindSuccessor.Reply notice = notice();
+        CompletableFuture<?> told = term.leader().noteFence(notice);
+        // Nodes shut their doors, and explain a closed cluster's refusals, by what they have been told.
+        boolean tellsFirst = isOfClosed(before) != isOfClosed(notice);
         (tellsFirst ? told : CompletableFuture.allOf())
                 .thenCompose(_ -> walk(row, settled))
                 .whenComplete((_, failure) -> {
@@ -266,6 +354,42 @@ public final class ClusterFence {
                 });
     }
 
+    /** What every node knows of the role. Null while there is nothing to tell. */
+    private FindSuccessor.@Nullable Reply notice() {
+        Row row = row();
+        Closed closed = row.paused() ? null : row.closed();
+        RoleKind kind = role().kind();
+        long undeclaredSince = earlierClients.undeclaredSince();
+        boolean isNamed = (kind != RoleKind.SERVING || undeclaredSince != 0)
+                && term.cluster().has(Feature.CLUSTER_ROLES);
+        if (!row.stands() && !isNamed) {
+            return null;
+        }
+        return new FindSuccessor.Reply(
+                closed == null ? null : closed.why(),
+                closed == null ? row.destination() : closed.addresses(),
+                isNamed ? kind.toString() : null,
+                undeclaredSince);
+    }
+
+    /** Jobs change the role too. A repair that has lost the row must not make the nodes forget as well. */
+    private void tellOfChanges() {
+        if (telling.isDone()
+                && !isForgotten()
+                && !Objects.equals(notice(), term.leader().settings().fence())) {
+            telling = tell();
+        }
+    }
+
+    /** The nodes hear of nothing that is not committed. */
+    private CompletableFuture<Void> tell() {
+        CompletableFuture<Void> committed = term.leader().changes().commit();
+        FindSuccessor.Reply notice = notice();
+        return committed.thenCompose(_ -> Objects.equals(notice, notice())
+                ? term.leader().noteFence(notice).thenAccept(_ -> {})
+                : tell());
+    }
+
     private static boolean isOfClosed(FindSuccessor.@Nullable Reply notice) {
         return notice != null && notice.closedBecause() != null;
     }
@@ -273,8 +397,9 @@ public final class ClusterFence {
     private CompletableFuture<Void> walk(Row row, CompletableFuture<Void> settled) {
         Fence fence = new Fence(term.sender(), row.token());
         SpanWalk.Step step = row.stands() ? fence::raise : span -> fence.lift(span, row.bornAt());
-        return SpanWalk.over(
-                term.cluster().loop(), Span.ALL, term.leader().routes(Span.ALL), step, settled::isDone, RANGES_AT_ONCE);
+        FenceWalk begun = new FenceWalk(term.cluster().loop(), term.leader(), step, settled::isDone);
+        walk = settled.isDone() ? walk : begun;
+        return begun.run();
     }
 
     private void noteSettled(Row row) {
@@ -297,8 +422,8 @@ public final class ClusterFence {
     }
 
     /** It lifts the fence even if the row says that none stands, since a repair may have lost the row. */
-    private CompletableFuture<RecoveryCalls.Reopened> reopen(JobStore store) {
-        requireOwnKeys(store);
+    private CompletableFuture<RecoveryCalls.Reopened> reopen() {
+        role().require(Change.REOPEN);
         String successor = closedFor();
         Closed closed = row().closed();
         return CompletableFuture.allOf(
@@ -307,38 +432,39 @@ public final class ClusterFence {
                 .thenCompose(_ -> closed != null ? users.doubt() : CompletableFuture.allOf())
                 .thenCompose(_ -> users.suspendDoubted())
                 .thenCompose(_ -> {
-                    requireOwnKeys(store);
-                    return change(false, null, null, term.leader().changes());
+                    role().require(Change.REOPEN);
+                    // Until then it cannot have closed, and there are only claims to dismiss.
+                    return term.cluster().has(Feature.SWITCHOVER)
+                            ? change(false, null, null, term.leader().changes())
+                            : CompletableFuture.allOf();
                 })
                 .thenApply(_ -> new RecoveryCalls.Reopened(term.cluster().clusterId(), successor));
     }
 
-    private void requireOwnKeys(JobStore store) {
-        standbyIn(store).ifPresent(job -> {
-            throw new StillframeException(
-                    ErrorCode.ERR,
-                    "this cluster is a standby. To open it, run `stillframe switchover` on its source or, if that is lost, `stillframe job promote %d`"
-                            .formatted(job.id()));
-        });
-        if (isErased()) {
-            throw new StillframeException(ErrorCode.ERR, ERASED);
-        }
+    private Admin.RoleInfo describe() {
+        ClusterRole role = role();
+        Double lagSeconds = role instanceof ClusterRole.Standby(long _, long asOf) && asOf != 0
+                ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, term.time() - asOf)) / 1e3
+                : null;
+        boolean isPlain = role.kind().takesClients() || role.needsOperator();
+        return new Admin.RoleInfo(role.kind().toString(), isPlain ? null : "I" + role.explanation().substring(1) + ".", lagSeconds);
     }
 
-    private static Optional<Job> standbyIn(JobStore store) {
-        return store.unfinished().stream().filter(Job::closesAllKeys).findFirst();
-    }
-
-    private List<String> warnings(JobStore store) {
-        Closed closed = row().closed();
-        if (closed == null || standbyIn(store).isPresent()) {
-            return List.of();
+    private List<String> warnings() {
+        List<String> warnings = new ArrayList<>();
+        ClusterRole role = role();
+        if (role.needsOperator()) {
+            warnings.add("the cluster" + role.explanation().substring("it".length()));
         }
-        return isErased()
-                ? List.of(ERASED)
-                : List.of(
-                        "the cluster serves no keys: %s. To serve them here again, make sure that cluster %s does not, and run `stillframe reopen`"
-                                .formatted(closed.why(), closed.successor()));
+        if (!row().settled() && !isPaused() && walk != null && walk.isHeldUp()) {
+            warnings.add("the cluster has yet to %s %d of its ranges, which do not answer"
+                    .formatted(isClosed() ? "close" : "open", walk.rangesLeft()));
+        }
+        if (earlierClients.undeclaredSince() != 0 && role.kind().takesClients()) {
+            warnings.add(
+                    "Java clients that knew this cluster before it was promoted or restored, and all of 0.8.0 or earlier, are refused. Unless this is a drill, run `stillframe declare-successor`");
+        }
+        return warnings;
     }
 
     private Row row() {

@@ -50,7 +50,7 @@ public final class Ledger {
     public record Opened(long by) {}
 
     /**
-     * The last complete restore of all keys.
+     * The last complete restore of all keys from another cluster's backups.
      *
      * @param liftedGate releases before 0.6.0 did not note this
      * @param successor whether an operator has since said that clients may follow. Only they know a drill from a recovery
@@ -109,7 +109,7 @@ public final class Ledger {
         this.term = term;
         this.store = store;
         forks = new Forks(term);
-        clusterFence = new ClusterFence(term);
+        clusterFence = new ClusterFence(term, store, forks, this::isGated);
         source = term.leader().table("origin.1", Source.class);
         former = term.leader().table("former-clusters.1", Former.class);
         opened = term.leader().table(OPENED, Opened.class);
@@ -124,6 +124,10 @@ public final class Ledger {
 
     public ClusterFence clusterFence() {
         return clusterFence;
+    }
+
+    public ClusterRole role() {
+        return clusterFence.role();
     }
 
     public Forks forks() {
@@ -266,9 +270,7 @@ public final class Ledger {
 
     /** Adds to the commit that ends a restore. */
     public void noteEnd(Job restore, Changes changes) {
-        if (restore.order().hasRejoined() && !restore.succeeds() && !restore.isOutcomeUnknown()) {
-            clusterFence().noteErased(changes);
-        }
+        clusterFence.noteEnd(restore, changes);
         if (restore.succeeds() && !restore.isIrrevocable()) {
             noteSource(restore, changes);
         }
@@ -282,7 +284,7 @@ public final class Ledger {
             changes.put(former, KEY, new Former(List.copyOf(formerClusters())));
         }
         String cluster = restore.order().restoresAllKeys() ? restore.sourceCluster() : null;
-        if (cluster != null) {
+        if (cluster != null && (isGated() || !cluster.equals(term.cluster().clusterId()))) {
             changes.put(
                     source,
                     KEY,

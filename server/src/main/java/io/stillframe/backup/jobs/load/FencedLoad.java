@@ -141,7 +141,7 @@ final class FencedLoad {
         RestoreFences fences = fences(job, run);
         return (job.succeeds()
                         ? open(job, fences).thenCompose(_ -> ranges.finish(job, run))
-                        : fences.lift(fences.undoing()))
+                        : ledger.clusterFence().closeIfErased(job).thenCompose(_ -> fences.lift(fences.undoing())))
                 .thenApply(_ -> job.in(Phase.ENDED));
     }
 
@@ -173,6 +173,7 @@ final class FencedLoad {
         return inheritance
                 .take(job)
                 .thenCompose(_ -> ledger.forks().forkFor(job, inheritance.expected(job)))
+                .thenCompose(_ -> ledger.clusterFence().beforeOpening(job))
                 .thenCompose(_ -> {
                     ClusterFence fence = ledger.clusterFence();
                     boolean isBeneath = job.order().restoresAllKeys() && (fence.isPaused() || fence.isClosed());

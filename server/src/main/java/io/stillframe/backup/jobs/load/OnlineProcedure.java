@@ -105,6 +105,7 @@ public record OnlineProcedure(
         return inheritance
                 .take(job)
                 .thenCompose(_ -> ledger.forks().forkFor(job, inheritance.expected(job)))
+                .thenCompose(_ -> ledger.clusterFence().beforeOpening(job))
                 .thenCompose(_ -> fences.lift(fences.unloaded()))
                 .thenCompose(_ -> ledger.clusterFence().open())
                 .thenRun(() -> {

@@ -57,11 +57,6 @@ public final class JobStore {
         return all().stream().filter(job -> !job.hasEnded()).toList();
     }
 
-    /** Without serving them meanwhile. */
-    public boolean isRestoringAllKeys() {
-        return all().stream().anyMatch(Job::closesAllKeys);
-    }
-
     /** For an id that an operator gave. */
     public Job require(long id) {
         Job job = find(id);

@@ -1,0 +1,87 @@
+package io.stillframe.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.format.SuccessorClaims;
+import io.stillframe.backup.api.RecoveryCalls;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A claim closes a cluster only if another has really succeeded its present history, and then it does. */
+class ClaimsTest extends FailoverFixture {
+    private static final RecoveryCalls.DeclareSuccessor DECLARE = new RecoveryCalls.DeclareSuccessor(false);
+
+    private final String own = cluster.status().clusterId();
+
+    @Test
+    void oneThatArrivesAfterTheWayBackStopsNothing() {
+        takeOver(next);
+        promote(cluster, confirm(cluster, beginRejoin(cluster)));
+        cluster.call(DECLARE);
+        takeOver(cluster);
+        pass(12);
+
+        claim(next.status().clusterId(), full.asOf());
+        pass(25);
+        assertThat(serves(cluster)).isTrue();
+    }
+
+    @Test
+    void aDeclarationThatHasTimedOutWritesNoClaimLater() {
+        next.nodes.forEach(node -> node.hang("backup-coordinator"));
+        assertThatThrownBy(() -> next.call(DECLARE)).hasMessageContaining("no claim could be made");
+        next.nodes.forEach(TestNode::release);
+
+        pass(25);
+        assertThat(claims().newestAfter(0).number()).isZero();
+    }
+
+    @Test
+    void aClusterThatHasRestoredItsOwnBackupsIsNotItsOwnSuccessor() {
+        cluster.write(IntStream.range(0, 40).mapToObj(TestCluster::key).toList(), -1);
+        cluster.completed(cluster.startRestore(full.asOf(), ""));
+
+        assertThatThrownBy(() -> cluster.call(DECLARE)).hasMessageContaining("successor of none");
+        claim(cluster.status().clusterId(), full.asOf());
+        pass(25);
+        assertThat(serves(cluster)).isTrue();
+    }
+
+    @Test
+    void oneThatIsMadeBetweenAReopeningAndTheNextLookCounts() {
+        next.call(DECLARE);
+        pass(12);
+
+        cluster.call(new RecoveryCalls.Reopen());
+        claim("another", full.asOf());
+        pass(12);
+        assertThat(serves(cluster)).isFalse();
+    }
+
+    @Test
+    void soDoesTheFirstInACollectionThatHasLostItsClaims() {
+        next.call(DECLARE);
+        next.call(DECLARE);
+        pass(12);
+        cluster.call(new RecoveryCalls.Reopen());
+        pass(12);
+        String name = Layout.HOLDS + "/" + cluster.status().clusterId() + ".%d.successor";
+        destination.delete(List.of(name.formatted(1), name.formatted(2)));
+
+        next.call(DECLARE);
+        pass(12);
+        assertThat(serves(cluster)).isFalse();
+    }
+
+    private void claim(String successor, long forkedAt) {
+        claims().change(_ -> Optional.of(SuccessorClaims.Claim.of(successor, forkedAt)));
+    }
+
+    private SuccessorClaims claims() {
+        return archive.successorClaims(own);
+    }
+}
