@@ -220,6 +220,21 @@ tests:
         eval_time: 5m
         exp_samples:
           - { labels: '{alertname="StillframeStandbyFailed",severity="page"}', value: 1 }
+  - name: a former source is closed for a moment, is a standby, and is then erased
+    interval: 1m
+    input_series:
+      - { series: 'stillframe_cluster_nodes{job="stillframe"}', values: 3+0x400 }
+      - { series: 'stillframe_role{job="stillframe",role="closed"}', values: 1 0+0x399 }
+      - { series: 'stillframe_role{job="stillframe",role="standby"}', values: 0 1+0x9 0+0x389 }
+      - { series: 'stillframe_role{job="stillframe",role="erased"}', values: 0+0x10 1+0x389 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="StillframeClusterClosed",severity="page"}', value: 1 }
   - name: ranges are in trouble
     interval: 1m
     input_series:

@@ -167,6 +167,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Requests are being refused, and no write succeeds"
+      - alert: StillframeClusterClosed
+        expr: max by (job, role) (stillframe_role{role=~"closed|erased|gated"}) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The cluster is {{ $labels.role }}: it serves no keys, and is no standby"
+          description: "'stillframe status' says why, and how to go on."
       - alert: StillframeNodeDown
         expr: up{job="stillframe"} == 0 or stillframe_serving == 0
         for: 5m

@@ -103,7 +103,8 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: { path: /readyz, port: 7402, scheme: HTTPS }
+            # It paces updates, so it must pass on a standby too.
+            httpGet: { path: "/readyz?node", port: 7402, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 5
             failureThreshold: 2

@@ -91,7 +91,9 @@ final class StatusCommand extends ClusterAction {
         if (role == null) {
             return null;
         }
-        return role.lagSeconds() == null ? role.name() : role.name() + ", " + Text.seconds(role.lagSeconds()) + " behind";
+        return role.lagSeconds() == null
+                ? role.name()
+                : role.name() + ", " + Text.seconds(role.lagSeconds()) + " behind";
     }
 
     static String nodeTable(List<NodeStatus> nodes) {

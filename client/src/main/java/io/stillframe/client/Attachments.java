@@ -195,7 +195,8 @@ final class Attachments implements Pause.Owner {
 
     @Override
     public CompletableFuture<Boolean> isOpen(FindSuccessor.Successor cluster) {
-        RpcCaller caller = new RpcCaller(environment, loop, self, new ClusterPin(cluster.clusterId(), firstOpening, other -> {}));
+        RpcCaller caller =
+                new RpcCaller(environment, loop, self, new ClusterPin(cluster.clusterId(), firstOpening, other -> {}));
         return caller.askAny(cluster.addresses(), new FindSuccessor(), SILENCE).handle((reply, failure) -> {
             caller.close();
             return FindSuccessor.Reply.OPEN.equals(reply);
@@ -257,7 +258,8 @@ final class Attachments implements Pause.Owner {
 
     private Attachment attach(
             @Nullable String clusterId, List<String> addresses, AtomicLong highestSeen, long formerTime) {
-        ClusterPin pin = new ClusterPin(clusterId, firstOpening, options.onRestore() == null ? other -> {} : originSearch::ask);
+        ClusterPin pin =
+                new ClusterPin(clusterId, firstOpening, options.onRestore() == null ? other -> {} : originSearch::ask);
         return Attachment.open(
                 environment, loop, options.withAddresses(addresses), self, highestSeen, pin, formerTime, this);
     }

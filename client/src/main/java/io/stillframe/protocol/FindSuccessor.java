@@ -18,7 +18,10 @@ public record FindSuccessor() implements Call<FindSuccessor.Reply> {
     public record Reply(
             @Nullable String closedBecause,
             @Nullable Successor successor,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String role,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String role,
+
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long undeclaredSince) {
         public static final Reply OPEN = new Reply(null, null);
 

@@ -15,7 +15,14 @@ import org.jspecify.annotations.Nullable;
  *     that it met, or {@link #NEW_CLIENT}. Releases before 0.8.1 give none, which counts as 0
  */
 public record Hello(
-        Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application, long opening) {
+        Support protocol,
+        Support format,
+        String clusterId,
+        int nodeId,
+        int linkTo,
+        long clock,
+        boolean application,
+        long opening) {
     public static final long NEW_CLIENT = -1;
 
     public static final Support PROTOCOL = new Support(2, 2);
@@ -38,7 +45,13 @@ public record Hello(
     }
 
     public Hello(
-            Support protocol, Support format, String clusterId, int nodeId, int linkTo, long clock, boolean application) {
+            Support protocol,
+            Support format,
+            String clusterId,
+            int nodeId,
+            int linkTo,
+            long clock,
+            boolean application) {
         this(protocol, format, clusterId, nodeId, linkTo, clock, application, 0);
     }
 
@@ -129,7 +142,7 @@ public record Hello(
                 in.readInt(),
                 in.readLong(),
                 !in.hasMore() || in.readBoolean(),
- in.hasMore() ? in.readLong() : 0);
+                in.hasMore() ? in.readLong() : 0);
     }
 
     private static Support readSupport(ByteReader in) {

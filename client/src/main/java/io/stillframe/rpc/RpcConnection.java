@@ -103,7 +103,9 @@ public final class RpcConnection {
         this.loop = loop;
         openedAtNanos = loop.nanoTime();
         connection = network.connect(address, loop, new Inbound());
-        connection.send(Hello.of(self, RangeDescriptor.NO_NODE).withOpening(check.opening()).toFrame());
+        connection.send(Hello.of(self, RangeDescriptor.NO_NODE)
+                .withOpening(check.opening())
+                .toFrame());
         startTicking();
     }
 

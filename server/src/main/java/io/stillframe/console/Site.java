@@ -124,7 +124,9 @@ final class Site {
         return leader.ask(new ConsoleCalls.GetFigures(node.id()))
                 .exceptionally(_ -> null)
                 .thenCombineAsync(
-                        scannedBytes.get(), (figures, scanned) -> metrics.scrape(node, RoleKind.of(notice.get()), scanned, figures), worker);
+                        scannedBytes.get(),
+                        (figures, scanned) -> metrics.scrape(node, RoleKind.of(notice.get()), scanned, figures),
+                        worker);
     }
 
     private CompletableFuture<HttpAnswer> overview(Role role) {

@@ -145,7 +145,8 @@ public final class Admin {
      * @param note a sentence on a role that no warning explains
      * @param lagSeconds on a standby that follows, the age of the state that it holds
      */
-    public record RoleInfo(String name, @Nullable String note, @Nullable Double lagSeconds) {}
+    public record RoleInfo(
+            String name, @Nullable String note, @Nullable Double lagSeconds) {}
 
     /** Lists every node that has not been removed. */
     public record ListNodes() implements Call<Nodes> {}

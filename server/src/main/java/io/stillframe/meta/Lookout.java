@@ -23,5 +23,7 @@ public record Lookout(long bornAt, long sourceSince, List<Place> places) {
             long sourceSince,
             String collectionId,
             int number,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String claim) {}
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String claim) {}
 }

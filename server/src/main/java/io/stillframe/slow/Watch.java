@@ -71,9 +71,12 @@ public final class Watch implements AutoCloseable {
                 answers,
                 environment::wallNanos);
         cluster.handle(SlowCalls.WhySlow.class, Role.READ, inquiry::whySlow);
-        cluster.handle(SlowCalls.TopKeys.class, Role.READ, _ -> RoleKind.of(cluster.settings().fence()).isShut()
-                ? Futures.failed(ErrorCode.UNAVAILABLE, "this cluster serves no keys; see `stillframe status`")
-                : inquiry.topKeys());
+        cluster.handle(
+                SlowCalls.TopKeys.class,
+                Role.READ,
+                _ -> RoleKind.of(cluster.settings().fence()).isShut()
+                        ? Futures.failed(ErrorCode.UNAVAILABLE, "this cluster serves no keys; see `stillframe status`")
+                        : inquiry.topKeys());
         cluster.handle(
                 SlowCalls.CountRequests.class,
                 Role.NODE,

@@ -112,7 +112,12 @@ class EarlierClientsTest extends ClusterFixture {
         assertIsServed(client);
         cluster.completed(cluster.startFull());
         standby = new TestCluster(
-                simulator, "b", 1, _ -> destination, Duration.ZERO, gated ? new Admin.InitForRestore() : new Admin.Init());
+                simulator,
+                "b",
+                1,
+                _ -> destination,
+                Duration.ZERO,
+                gated ? new Admin.InitForRestore() : new Admin.Init());
         JobInfo job = gated
                 ? standby.call(new JobCalls.RestoreCluster(100, URI, null, JobCalls.NEWEST, null, true))
                 : standby.startStandby();

@@ -116,8 +116,10 @@ class ShutClusterTest extends ClusterFixture {
         }
 
         pass(15);
-        assertThat(answers.stream().filter(Response.Values.class::isInstance).count()).isZero();
-        assertThat(answers.stream().filter(FailureKind.CLUSTER_CLOSED::matches).count()).isPositive();
+        assertThat(answers.stream().filter(Response.Values.class::isInstance).count())
+                .isZero();
+        assertThat(answers.stream().filter(FailureKind.CLUSTER_CLOSED::matches).count())
+                .isPositive();
     }
 
     @Test
@@ -134,7 +136,8 @@ class ShutClusterTest extends ClusterFixture {
         pass(12);
         assertRole(cluster, "closed");
 
-        TestCluster third = new TestCluster(simulator, "c", 1, _ -> destination, Duration.ZERO, new Admin.InitForRestore());
+        TestCluster third =
+                new TestCluster(simulator, "c", 1, _ -> destination, Duration.ZERO, new Admin.InitForRestore());
         assertRole(third, "gated");
         third.set("restore.rate", "1KiB");
         third.call(new JobCalls.RestoreCluster(1, TestCluster.URI, null, JobCalls.NEWEST, null, false));
@@ -163,7 +166,8 @@ class ShutClusterTest extends ClusterFixture {
             cluster.splitEvery(deadRanges, 1);
         }
         FailoverFixture.promote(other, other.startStandby());
-        List<TestNode> left = cluster.nodes.stream().filter(node -> node.id() <= 3).toList();
+        List<TestNode> left =
+                cluster.nodes.stream().filter(node -> node.id() <= 3).toList();
         cluster.nodes.stream().filter(node -> !left.contains(node)).forEach(TestNode::cutPower);
         pass(5);
         other.call(new RecoveryCalls.DeclareSuccessor(false));
@@ -221,6 +225,8 @@ class ShutClusterTest extends ClusterFixture {
                 .newLoop("reader")
                 .execute(() -> requests.forEach(request -> node.ranges().serve(request, answers::add))));
         simulator.await("the answers", Duration.ofSeconds(10), () -> answers.size() == nodes.size() * requests.size());
-        return answers.stream().filter(answer -> !(answer instanceof Response.Redirect)).toList();
+        return answers.stream()
+                .filter(answer -> !(answer instanceof Response.Redirect))
+                .toList();
     }
 }

@@ -36,7 +36,8 @@ record ClaimLook(String uri, Numbered newest, @Nullable String collectionId, boo
         }
         String id = Strays.idOf(archive);
         // A copy that is begun anew has lost its claims, and has the same id.
-        return new ClaimLook(place.uri(), newest, id, known != null && known.collectionId().equals(id));
+        return new ClaimLook(
+                place.uri(), newest, id, known != null && known.collectionId().equals(id));
     }
 
     /** The cluster that has taken the place of this one's present history, or null. Release 0.7.1 noted no fork, and closed nothing. */

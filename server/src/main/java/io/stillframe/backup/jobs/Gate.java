@@ -41,7 +41,8 @@ record Gate(Term term, JobStore store, Ledger ledger) {
             case ClusterRole.Erased _, ClusterRole.Gated _ ->
                 "this cluster takes no such job, because " + role.explanation();
             case ClusterRole.Standby(long job, long _) ->
-                store.require(job).order().hasRejoined() || ledger.clusterFence().isErased()
+                store.require(job).order().hasRejoined()
+                                || ledger.clusterFence().isErased()
                         ? "this cluster is a standby, and takes no other job. Check --addr"
                         : null;
             case ClusterRole.Serving _, ClusterRole.Opening _, ClusterRole.Restoring _, ClusterRole.Rejoining _ -> null;

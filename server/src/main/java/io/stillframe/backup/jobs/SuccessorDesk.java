@@ -142,8 +142,7 @@ final class SuccessorDesk {
                             });
                     return Optional.ofNullable(standing.successor());
                 });
-        return claimed
-                .thenApply(successor -> successor.filter(not(own::equals)))
+        return claimed.thenApply(successor -> successor.filter(not(own::equals)))
                 .exceptionally(failure -> {
                     if (!call.undo() && !call.takeOver()) {
                         throw new StillframeException(

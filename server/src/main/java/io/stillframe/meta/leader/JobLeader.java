@@ -115,8 +115,13 @@ final class JobLeader implements MetaLeader {
     CompletableFuture<Report> report() {
         List<String> warnings =
                 warningSources.stream().flatMap(source -> source.get().stream()).toList();
-        return rows.onceSettled(CompletableFuture.completedFuture(
-                new Report(role == null ? null : role.get(), gcThreshold(), protections(), backupLag.get(), unprovedAge.get(), warnings)));
+        return rows.onceSettled(CompletableFuture.completedFuture(new Report(
+                role == null ? null : role.get(),
+                gcThreshold(),
+                protections(),
+                backupLag.get(),
+                unprovedAge.get(),
+                warnings)));
     }
 
     @Override

@@ -47,6 +47,11 @@ final class JobReports {
         List<String> warnings =
                 Stream.concat(Stream.of(STUCK), known.warnings().stream()).toList();
         return new JobLeader.Report(
-                known.role(), known.gcThreshold(), known.protections(), known.backupLagSeconds(), known.unprovedSeconds(), warnings);
+                known.role(),
+                known.gcThreshold(),
+                known.protections(),
+                known.backupLagSeconds(),
+                known.unprovedSeconds(),
+                warnings);
     }
 }

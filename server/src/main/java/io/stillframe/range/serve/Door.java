@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Door {
     /** It is not {@link FailureKind#CLUSTER_CLOSED}, since only a range's log can say that no attempt of a write was applied. */
-    private static final Response.Failure CLOSING =
-            new Response.Failure(ErrorCode.UNAVAILABLE, "the cluster is closing for its successor; see `stillframe status`");
+    private static final Response.Failure CLOSING = new Response.Failure(
+            ErrorCode.UNAVAILABLE, "the cluster is closing for its successor; see `stillframe status`");
 
     private final ReplicaTable replicas;
     private volatile boolean closed;

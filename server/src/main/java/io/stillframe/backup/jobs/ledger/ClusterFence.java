@@ -109,7 +109,10 @@ public final class ClusterFence {
 
     public ClusterRole role() {
         Row row = row();
-        Job job = store.unfinished().stream().filter(Job::closesAllKeys).findFirst().orElse(null);
+        Job job = store.unfinished().stream()
+                .filter(Job::closesAllKeys)
+                .findFirst()
+                .orElse(null);
         // A job that is still making its checks may yet be refused, and has closed nothing.
         if (job != null && (job.phase() != Phase.PREPARING || row.closed() != null || gated.getAsBoolean())) {
             return roleUnder(job, row);
@@ -117,7 +120,8 @@ public final class ClusterFence {
         if (row.closed() != null) {
             return isErased()
                     ? new ClusterRole.Erased()
-                    : new ClusterRole.Closed(row.closed().successor(), row.closed().why());
+                    : new ClusterRole.Closed(
+                            row.closed().successor(), row.closed().why());
         }
         if (isForgotten()) {
             return new ClusterRole.Closed(null, "it was closed before `range repair`");
@@ -200,7 +204,8 @@ public final class ClusterFence {
         if (!restore.order().restoresAllKeys()) {
             return CompletableFuture.allOf();
         }
-        return commitAndTell(earlierClients.noteOpening(restore, isClosed(), term.leader().changes()));
+        return commitAndTell(
+                earlierClients.noteOpening(restore, isClosed(), term.leader().changes()));
     }
 
     /** Commits the changes that declare this cluster the successor. */
@@ -447,7 +452,10 @@ public final class ClusterFence {
                 ? TimeUnit.NANOSECONDS.toMillis(Math.max(0, term.time() - asOf)) / 1e3
                 : null;
         boolean isPlain = role.kind().takesClients() || role.needsOperator();
-        return new Admin.RoleInfo(role.kind().toString(), isPlain ? null : "I" + role.explanation().substring(1) + ".", lagSeconds);
+        return new Admin.RoleInfo(
+                role.kind().toString(),
+                isPlain ? null : "I" + role.explanation().substring(1) + ".",
+                lagSeconds);
     }
 
     private List<String> warnings() {

@@ -1,0 +1,11 @@
+# A late claim closed the source after the way back
+
+**Found by** the tester of switchovers, in 0.8.0.
+
+**How it showed.** The standby's site could not reach the bucket during a switchover and the way back. When it could again, the source closed for its own standby.
+
+**Cause.** A declaration gave up after 5 s, but its work stayed queued. And any claim that was new since the first look counted, whatever its fork.
+
+**Fix.** A claim counts only if its fork is after the cluster's last birth. Work that `Archives.callWithin` has given up neither begins nor writes. A request that is already on its way can still land.
+
+**Tests.** `ClaimsTest.oneThatArrivesAfterTheWayBackStopsNothing` and `aDeclarationThatHasTimedOutWritesNoClaimLater`.
