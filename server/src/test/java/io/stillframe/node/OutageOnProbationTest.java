@@ -350,7 +350,7 @@ class OutageOnProbationTest {
     }
 
     private static boolean mayGoBack(TestNode node) {
-        return PreviousRelease.opens(node.disk.read(NodeDisk.Item.IDENTITY));
+        return PreviousRelease.V0_7_1.opens(node.disk.read(NodeDisk.Item.IDENTITY));
     }
 
     private static TestCluster afterADayOffWithAWayBack() {

@@ -25,6 +25,7 @@ import io.stillframe.storage.Store;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs a node, and starts it again whenever it ends. */
@@ -38,6 +39,7 @@ final class Host implements NodeConfig.Listener {
 
     private final World world;
     private final Simulator simulator;
+    private final PreviousRelease previous;
     private SimDisk disk;
     private SimProcess process;
     private Node node;
@@ -57,7 +59,8 @@ final class Host implements NodeConfig.Listener {
     }
 
     Host(World world, String name, String zone) {
-        installedRelease = world.shape().has(Extra.UPGRADE) ? Release.V0_7_1 : Release.CURRENT;
+        previous = PreviousRelease.of(world.simulator().seed);
+        installedRelease = world.shape().has(Extra.UPGRADE) ? previous.release : Release.CURRENT;
         this.world = world;
         this.zone = zone;
         simulator = world.simulator();
@@ -121,7 +124,7 @@ final class Host implements NodeConfig.Listener {
     /** Installs the previous release, and restarts on it if that opens the directory. */
     void goBack() {
         if (startedRelease == Release.CURRENT && process.isAlive() && nodeId() != 0 && !diskIsOld && !isFenced()) {
-            installedRelease = Release.V0_7_1;
+            installedRelease = previous.release;
             restartFor("nodes taken back to the previous release");
         }
     }
@@ -140,12 +143,12 @@ final class Host implements NodeConfig.Listener {
 
     private boolean isFenced() {
         byte[] identity = disk.read(NodeDisk.Item.IDENTITY);
-        return identity != null && !PreviousRelease.opens(identity);
+        return identity != null && !previous.opens(identity);
     }
 
     private boolean hasSavedFence() {
         byte[] identity = disk.read(NodeDisk.Item.IDENTITY);
-        return identity != null && PreviousRelease.isShutOutForGood(identity);
+        return identity != null && previous.isShutOutForGood(identity);
     }
 
     /** The upgrade cannot wait for an old disk that turns up after its node has saved the fence. */
@@ -155,11 +158,14 @@ final class Host implements NodeConfig.Listener {
 
     /** A node on such a disk must be kept away by the hello of whoever has something new to send. */
     private boolean mustUnderstand(Hello caller) {
-        return holdsUpgradeBack() || (startedBehindFence && !mayBeRemoved && PreviousRelease.talksTo(caller));
+        return holdsUpgradeBack() || (startedBehindFence && !mayBeRemoved && previous.talksTo(caller));
     }
 
     boolean isGateOpen() {
-        return process.isAlive() && cluster.isDone() && cluster.resultNow().has(Feature.HISTORY_LEDGER);
+        return process.isAlive()
+                && cluster.isDone()
+                && Stream.of(Feature.values())
+                        .anyMatch(feature -> feature.release() > previous.release && cluster.resultNow().has(feature));
     }
 
     /** Does what the comparison of replicas does to one that differs. */
@@ -277,7 +283,7 @@ final class Host implements NodeConfig.Listener {
             simulator.count("starts of the previous release on a disk from before the fence");
         }
         if (startedRelease != Release.CURRENT) {
-            process.wrapNetwork(network -> new Wiretap(network, address, this::mustUnderstand));
+            process.wrapNetwork(network -> new Wiretap(network, previous, address, this::mustUnderstand));
         }
         process.memory()
                 .budget(NodeMemory.Share.REQUESTS)

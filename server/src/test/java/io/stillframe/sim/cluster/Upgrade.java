@@ -34,7 +34,7 @@ final class Upgrade {
         for (MemoryDestination destination : List.of(world.destination(), world.scheduleDestination())) {
             destination.alsoAroundEachCall((operation, name) -> {
                 if (WRITES.contains(operation) && isHeldBack()) {
-                    simulator.after(0, () -> PreviousRelease.requireKnownFile(name));
+                    simulator.after(0, () -> PreviousRelease.of(simulator.seed).requireKnownFile(name));
                 }
             });
         }

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The network of a node that reports the previous release. It fails the run at a frame which that release cannot read. */
-public record Wiretap(ServerNetwork network, String nodeAddress, Predicate<Hello> mustUnderstand)
+public record Wiretap(ServerNetwork network, PreviousRelease release, String nodeAddress, Predicate<Hello> mustUnderstand)
         implements ServerNetwork {
 
     @Override
@@ -31,18 +31,18 @@ public record Wiretap(ServerNetwork network, String nodeAddress, Predicate<Hello
         return network.listen(
                 address,
                 address.equals(nodeAddress)
-                        ? connection -> new Tapped(this, acceptor.apply(new OldGreeter(connection)))
+                        ? connection -> new Tapped(this, acceptor.apply(new OldGreeter(connection, release)))
                         : acceptor);
     }
 
     /** States the previous release's format in its hello, by which clients know what not to send. */
     private static final class OldGreeter implements Connection {
-        private static final Hello.Support PROTOCOL = new Hello.Support(2, 1);
-
         private final Connection connection;
+        private final PreviousRelease release;
         private boolean greeted;
 
-        OldGreeter(Connection connection) {
+        OldGreeter(Connection connection, PreviousRelease release) {
+this.release = release;
             this.connection = connection;
         }
 
@@ -54,8 +54,8 @@ public record Wiretap(ServerNetwork network, String nodeAddress, Predicate<Hello
             greeted = true;
             Hello own = Hello.read(frame);
             return connection.send(new Hello(
-                            PROTOCOL,
-                            PreviousRelease.FORMAT,
+                            release.protocol,
+                            release.format,
                             own.clusterId(),
                             own.nodeId(),
                             own.linkTo(),
@@ -96,7 +96,7 @@ public record Wiretap(ServerNetwork network, String nodeAddress, Predicate<Hello
                 hello = Hello.read(frame);
 
             } else if (frame.length > 0 && tap.mustUnderstand.test(hello)) {
-                PreviousRelease.requireKnownFrame(tap.nodeAddress, hello.opensLink(), frame);
+                tap.release.requireKnownFrame(tap.nodeAddress, hello.opensLink(), frame);
             }
             receiver.onFrame(frame);
         }
