@@ -68,3 +68,12 @@ Two wrong guesses:
 
 The simulator's old nodes run the new code, so it sees new names and fields on the wire, but nothing inside JSON or on a disk. Only the real
 nodes show those. The way back costs a report three more fields, and a request nothing.
+
+## Two releases to come from
+
+0.8.1 must take over from 0.8.0 and from 0.7.1, node by node. One fence above both would not do: the step of that fence is above 0.8.0's, so it would turn 0.8.0's features on
+while a node might still go back to 0.7.1. So finalizing climbs each release's fence in turn, and a row says how far it is meant to go. If a repair loses that row halfway,
+the cluster stands at 0.8.0 with a way back to that, which is safe.
+
+A hold names the release that the cluster would finalize next, as it does in 0.8.0. So one that was given under 0.8.0 on the way from 0.7.1 still holds, and a used one does not.
+Identity format 7 marks a probation, so the new fence is 8.

@@ -56,6 +56,51 @@ class UnsettledTimeTest extends ClusterFixture {
         assertThat(cluster.call(new Admin.ListUnsettled()).periods()).isEmpty();
     }
 
+    @Test
+    void theTimesThatCorrectedClocksShowAgainAreUnsettledForGood() {
+        cluster.set("history.retention", "60s");
+        cluster.load(10, 10);
+        cluster.completed(cluster.startFull());
+        pass(20);
+        long unaffected = cluster.completed(cluster.startIncremental()).asOf();
+        pass(20);
+        long shownAgain = cluster.completed(cluster.startIncremental()).asOf();
+        pass(10);
+
+        cluster.nodes.forEach(node -> node.setWallError(Duration.ofSeconds(-20)));
+        pass(5);
+        assertThat(cluster.call(new Admin.ListUnsettled()).periods()).anyMatch(period -> period.contains(shownAgain));
+        cluster.completed(cluster.startIncremental());
+        cluster.nodes.forEach(node -> node.setWallError(Duration.ZERO));
+        for (int backup = 0; backup < 8; backup++) {
+            pass(20);
+            cluster.completed(cluster.startIncremental());
+        }
+
+        assertThat(cluster.call(new Admin.ListUnsettled()).periods()).isEmpty();
+        assertThat(isUnsettled(cluster, shownAgain)).isTrue();
+        assertThat(isUnsettled(cluster, unaffected)).isFalse();
+    }
+
+    @Test
+    void clocksThatJumpFarBackAndReturnLeaveTheTimesBetweenAlone() {
+        pass(20);
+        long before = cluster.await(() -> cluster.client.put(key(0), new byte[1]));
+        pass(20);
+
+        cluster.nodes.forEach(node -> node.setWallError(Duration.ofDays(-400)));
+        pass(10);
+        assertThat(cluster.call(new Admin.ListUnsettled()).periods())
+                .hasSize(2)
+                .noneMatch(period -> period.contains(before));
+        cluster.nodes.forEach(node -> node.setWallError(Duration.ZERO));
+        pass(20);
+
+        assertThat(cluster.call(new Admin.ListUnsettled()).periods())
+                .singleElement()
+                .matches(period -> period.from() > before);
+    }
+
     private static boolean isUnsettled(TestCluster asked, long time) {
         return asked.call(new RecoveryCalls.ListSavedUnsettled(TestCluster.URI, null, null, time)).periods().stream()
                 .anyMatch(period -> period.contains(time));

@@ -7,6 +7,7 @@ import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.environment.Feature;
 import io.stillframe.environment.Release;
 import io.stillframe.meta.Admin;
+import io.stillframe.meta.Cluster;
 import io.stillframe.meta.UpgradeCalls.FinalizeUpgrade;
 import io.stillframe.meta.UpgradeCalls.HoldUpgrade;
 import io.stillframe.meta.UpgradeCalls.NodeRelease;
@@ -20,20 +21,34 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Any node can go back until the upgrade is finalized, and none once a feature is on. */
+@ParameterizedClass
+@MethodSource("previousReleases")
 class UpgradeTest {
     private static final Duration A_DAY = Duration.ofMinutes(4);
 
     private final TestCluster cluster = new TestCluster();
+    private final PreviousRelease previous;
+
+    UpgradeTest(PreviousRelease previous) {
+        this.previous = previous;
+    }
+
+    static List<PreviousRelease> previousReleases() {
+        return List.of(PreviousRelease.V0_7_1, PreviousRelease.V0_8_0);
+    }
 
     @Test
     void aNewClusterStartsFinalized() {
         found(Release.CURRENT);
 
         assertThat(status()).matches(status -> status.finalized() && !status.canGoBack());
-        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(UpgradeTest::canGoBack);
+        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(this::canGoBack);
         assertThatThrownBy(() -> cluster.call(new HoldUpgrade())).hasMessageContaining("no upgrade to hold");
         assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
     }
@@ -42,28 +57,28 @@ class UpgradeTest {
     void everyNodeCanGoBackUntilTheUpgradeIsFinalized() {
         upgradeAll();
         assertThat(status()).matches(status -> !status.finalized() && status.canGoBack());
-        assertThat(cluster.nodes).noneMatch(this::hasFeatures).allMatch(UpgradeTest::canGoBack);
-        assertThat(cluster.nodes).allMatch(UpgradeTest::welcomesPrevious);
+        assertThat(cluster.nodes).noneMatch(this::hasFeatures).allMatch(this::canGoBack);
+        assertThat(cluster.nodes).allMatch(this::welcomesPrevious);
         assertThat(cluster.status().warnings()).anyMatch(warning -> warning.contains("not final"));
 
         assertThat(cluster.call(new FinalizeUpgrade())).matches(status -> status.finalized() && !status.canGoBack());
 
-        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(UpgradeTest::canGoBack);
-        assertThat(cluster.nodes).noneMatch(UpgradeTest::welcomesPrevious);
+        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(this::canGoBack);
+        assertThat(cluster.nodes).noneMatch(this::welcomesPrevious);
         assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("upgrade"));
     }
 
     @Test
     void aNodeOnThePreviousReleaseIsNamedAndKeepsTheWayBackOpen() {
         upgradeAll();
-        restart(follower(), Release.V0_7_1);
+        restart(follower(), previous.release);
 
         assertThatThrownBy(() -> cluster.call(new FinalizeUpgrade())).hasMessageContaining("still run the previous");
 
         assertThat(status().nodes())
                 .extracting(NodeRelease::version)
-                .containsExactlyInAnyOrder("0.7.1", "0.8.1", "0.8.1");
-        assertThat(cluster.nodes).allMatch(UpgradeTest::canGoBack);
+                .containsExactlyInAnyOrder(Release.versionOf(previous.release), "0.8.1", "0.8.1");
+        assertThat(cluster.nodes).allMatch(this::canGoBack);
     }
 
     @Test
@@ -74,7 +89,7 @@ class UpgradeTest {
 
         assertThatThrownBy(() -> cluster.call(new FinalizeUpgrade()))
                 .hasMessageContaining("[" + stopped.id() + "], which are down");
-        assertThat(cluster.nodes).allMatch(UpgradeTest::canGoBack);
+        assertThat(cluster.nodes).allMatch(this::canGoBack);
 
         cluster.runFor(Duration.ofSeconds(20));
         cluster.call(new Admin.RemoveNode(stopped.id()));
@@ -89,15 +104,15 @@ class UpgradeTest {
         TestNode leader = leader();
         CompletableFuture<UpgradeStatus> answer = cluster.send(leader, new FinalizeUpgrade());
         cluster.simulator.await("the fence", Duration.ofSeconds(10), () -> !canGoBack(leader));
-        assertThat(leaving).matches(UpgradeTest::canGoBack);
+        assertThat(leaving).matches(this::canGoBack);
 
-        restart(leaving, Release.V0_7_1);
+        restart(leaving, previous.release);
 
         assertThat(cluster.result(answer)).matches(status -> !status.finalized() && !status.canGoBack());
         assertThat(cluster.nodes).noneMatch(this::hasFeatures);
         cluster.put("a", "still served");
         restart(leaving, Release.CURRENT);
-        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(UpgradeTest::canGoBack);
+        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(this::canGoBack);
     }
 
     @Test
@@ -109,7 +124,7 @@ class UpgradeTest {
         cluster.send(leader(), new FinalizeUpgrade());
         cluster.runFor(Duration.ofSeconds(20));
 
-        assertThat(slow).matches(UpgradeTest::canGoBack);
+        assertThat(slow).matches(this::canGoBack);
         assertThat(cluster.nodes).noneMatch(this::hasFeatures);
         cluster.eventually("the end", () -> status().finalized());
     }
@@ -119,7 +134,7 @@ class UpgradeTest {
         upgradeAll();
         cluster.runFor(A_DAY.dividedBy(2));
         TestNode last = follower();
-        restart(last, Release.V0_7_1);
+        restart(last, previous.release);
         assertThat(status().finalizesInSeconds()).isNull();
         restart(last, Release.CURRENT);
 
@@ -133,7 +148,7 @@ class UpgradeTest {
 
     @Test
     void aHoldUnderALeaderOfThePreviousReleaseOutlastsItsNode() {
-        found(Release.V0_7_1);
+        found(previous.release);
         TestNode first = follower();
         restart(first, Release.CURRENT);
 
@@ -159,7 +174,7 @@ class UpgradeTest {
         cluster.eventually("the repair's end", () -> cluster.call(repair).waitingFor() == null);
 
         assertThat(status().canGoBack()).isTrue();
-        assertThat(cluster.withId(1)).matches(UpgradeTest::canGoBack);
+        assertThat(cluster.withId(1)).matches(this::canGoBack);
         assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
     }
 
@@ -177,7 +192,7 @@ class UpgradeTest {
         }
         for (TestNode node : cluster.nodes) {
             node.start();
-            node.node.cluster().thenAccept(seen -> seen.whenLeading(_ -> known.add(seen.has(Feature.HISTORY_LEDGER))));
+            node.node.cluster().thenAccept(seen -> seen.whenLeading(_ -> known.add(hasFeatures(seen))));
         }
         cluster.awaitServing();
 
@@ -188,7 +203,7 @@ class UpgradeTest {
     void aNodeOfThePreviousReleaseCannotJoinAFinalizedCluster() {
         found(Release.CURRENT);
         TestNode late = cluster.add("");
-        late.release = Release.V0_7_1;
+        late.release = previous.release;
         late.start();
         cluster.runFor(Duration.ofSeconds(20));
 
@@ -198,14 +213,45 @@ class UpgradeTest {
     @Test
     void aClusterThatSkippedAReleaseKeepsToThisOneUntilEveryNodeHasRunIt() {
         found(Release.V0_7_0);
-        assertThat(cluster.nodes).noneMatch(UpgradeTest::welcomesPrevious);
+        assertThat(cluster.nodes).allMatch(node -> welcomesPrevious(node) == (previous.release >= Release.V0_8_0));
         cluster.put("a", "1");
 
         cluster.nodes.forEach(node -> restart(node, Release.CURRENT));
 
-        assertThat(cluster.nodes).allMatch(UpgradeTest::welcomesPrevious);
+        assertThat(cluster.nodes).allMatch(this::welcomesPrevious);
         assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
         assertThat(cluster.get("a")).isEqualTo("1");
+    }
+
+    @Test
+    void aClusterThatSkippedAReleaseOffersNoWayBackToSingleNodes() {
+        found(Release.V0_7_0);
+        cluster.nodes.getLast().kill();
+        cluster.nodes.subList(0, 2).forEach(node -> restart(node, Release.CURRENT));
+        assertThat(status().backTo()).isNull();
+
+        restart(cluster.nodes.getLast(), Release.CURRENT);
+
+        assertThat(status().backTo()).isEqualTo("0.7.1");
+    }
+
+    @Test
+    void aNodeThatGoesBackOnlyToTheLastReleaseStopsFinalizingShortOfThisOnesFeatures() {
+        upgradeAll();
+        TestNode leaving = follower();
+        cluster.moveAway(leaving, Duration.ofMillis(20));
+        TestNode leader = leader();
+        cluster.send(leader, new FinalizeUpgrade());
+        cluster.simulator.await("the fence", Duration.ofSeconds(10), () -> !canGoBack(leader));
+
+        restart(leaving, Release.V0_8_0);
+
+        assertThat(status()).matches(status -> !status.finalized() && !status.canGoBack());
+        assertThat(cluster.nodes)
+                .map(node -> cluster.result(node.node.cluster()))
+                .allMatch(seen -> seen.has(Feature.HISTORY_LEDGER) && !seen.has(Feature.SUCCESSORS_FULLS));
+        restart(leaving, Release.CURRENT);
+        assertThat(status().finalized()).isTrue();
     }
 
     private void found(int release) {
@@ -217,7 +263,7 @@ class UpgradeTest {
     }
 
     private void upgradeAll() {
-        found(Release.V0_7_1);
+        found(previous.release);
         cluster.nodes.forEach(node -> restart(node, Release.CURRENT));
     }
 
@@ -243,16 +289,22 @@ class UpgradeTest {
     }
 
     private boolean hasFeatures(TestNode node) {
-        return cluster.result(node.node.cluster()).has(Feature.HISTORY_LEDGER);
+        return hasFeatures(cluster.result(node.node.cluster()));
     }
 
-    private static boolean canGoBack(TestNode node) {
-        return PreviousRelease.opens(node.disk.read(Item.IDENTITY));
+    /** Any that the previous release lacks. */
+    private boolean hasFeatures(Cluster seen) {
+        return Stream.of(Feature.values())
+                .anyMatch(feature -> feature.release() > previous.release && seen.has(feature));
     }
 
-    private static boolean welcomesPrevious(TestNode node) {
+    private boolean canGoBack(TestNode node) {
+        return previous.opens(node.disk.read(Item.IDENTITY));
+    }
+
+    private boolean welcomesPrevious(TestNode node) {
         Hello own = Hello.of(node.node, 0);
-        Hello previous = new Hello(new Hello.Support(2, 1), new Hello.Support(3, 2), own.clusterId(), 9, 0, 0, false);
-        return own.objectionTo(previous) == null;
+        Hello caller = new Hello(previous.protocol, previous.format, own.clusterId(), 9, 0, 0, false);
+        return own.objectionTo(caller) == null;
     }
 }

@@ -32,6 +32,9 @@ final class UnsettledTime {
     /** Every backup carries them. Beyond this the closest two are joined. */
     private static final int PERIODS_MAX = 16;
 
+    /** How far ahead of clocks that were set back the times that they will show are noted. */
+    private static final long SHOWN_SOON_NANOS = Duration.ofMinutes(1).toNanos();
+
     /** In order. Only the last can be open. */
     record Row(List<UnsettledPeriod> periods) {}
 
@@ -42,6 +45,9 @@ final class UnsettledTime {
     private final MetaTable<Row> table;
     private volatile List<UnsettledPeriod> periods;
     private long lastDoubted;
+
+    /** The start of a doubt that this leader has heard of, until it has noted what the wall clocks have shown since. Else 0. */
+    private long doubtedSince;
 
     UnsettledTime(Cluster cluster, Rows rows, Members members, LongSupplier gcThreshold) {
         this.cluster = cluster;
@@ -69,19 +75,14 @@ final class UnsettledTime {
         }
         lastDoubted = Math.max(lastDoubted, seen.to());
         if (periods.stream().noneMatch(known -> known.contains(seen.from()) && known.contains(seen.to()))) {
-            List<UnsettledPeriod> next = new ArrayList<>(periods);
-            long from = seen.from();
-            while (!next.isEmpty() && next.getLast().to() >= from) {
-                from = Math.min(from, next.removeLast().from());
-            }
-            next.add(new UnsettledPeriod(from, UnsettledPeriod.OPEN));
-            save(bounded(next));
+            doubtedSince = seen.from();
+            save(bounded(joined(new UnsettledPeriod(seen.from(), UnsettledPeriod.OPEN))));
         }
     }
 
     /** Call it every {@link #REVIEW_PERIOD}. Backups keep the periods of the history that is gone from here. */
     void review() {
-        if (!periods.isEmpty() && periods.getFirst().to() < gcThreshold.getAsLong()) {
+        if (!periods.isEmpty() && !isOpen() && periods.getFirst().to() < gcThreshold.getAsLong()) {
             save(periods.subList(1, periods.size()));
         }
         if (isOpen()) {
@@ -115,8 +116,50 @@ final class UnsettledTime {
                         .toArray(CompletableFuture[]::new))
                 .thenRun(() -> {
                     answers.forEach(clocks -> note(clocks.seen()));
+                    noteTimesShownAgain(answers, living.size());
                     closeIfConfirmed(answers, living.size());
                 });
+    }
+
+    /**
+     * Clocks that were set back show times which cluster time has passed, so each of those names two moments. They get a period of
+     * their own, which grows into the open one. A jump to 1970 thus leaves the years between alone.
+     */
+    private void noteTimesShownAgain(List<ClockCalls.Clocks> answers, int living) {
+        List<ClockCalls.Clocks> behind = answers.stream()
+                .filter(clocks -> clocks.measured() && clocks.wallNanos() < clocks.clusterTime() - TOLERANCE_NANOS)
+                .sorted(Comparator.comparingLong(ClockCalls.Clocks::wallNanos))
+                .toList();
+        if (!isOpen() || 2 * behind.size() <= living) {
+            return;
+        }
+        ClockCalls.Clocks median = behind.get(living / 2);
+        long wall = median.wallNanos();
+        boolean known = periods.stream().anyMatch(period -> period.contains(wall));
+        long since = doubtedSince != 0
+                ? doubtedSince
+                : known ? median.clusterTime() : periods.getLast().from();
+        doubtedSince = 0;
+        // Cluster time drifts by far less than a hundredth.
+        long from = Math.max(0, wall - (median.clusterTime() - since) / 100 * 101);
+        if (periods.stream()
+                .noneMatch(period -> period.contains(from) && period.contains(wall + SHOWN_SOON_NANOS / 2))) {
+            save(bounded(joined(new UnsettledPeriod(from, wall + SHOWN_SOON_NANOS))));
+        }
+    }
+
+    private List<UnsettledPeriod> joined(UnsettledPeriod added) {
+        List<UnsettledPeriod> next = new ArrayList<>();
+        for (UnsettledPeriod period : periods) {
+            if (period.to() < added.from() || period.from() > added.to()) {
+                next.add(period);
+            } else {
+                added = new UnsettledPeriod(Math.min(period.from(), added.from()), Math.max(period.to(), added.to()));
+            }
+        }
+        next.add(added);
+        next.sort(Comparator.comparingLong(UnsettledPeriod::from));
+        return next;
     }
 
     private void closeIfConfirmed(List<ClockCalls.Clocks> answers, int living) {

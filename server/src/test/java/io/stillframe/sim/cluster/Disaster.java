@@ -159,7 +159,7 @@ final class Disaster {
         if (survivors().stream().noneMatch(host -> host.machine.isSynchronised())) {
             simulator.count("clocks accepted that no time service vouches for");
             survivors().stream()
-                    .filter(host -> !host.holdsUpgradeBack())
+                    .filter(Host::knowsProbations)
                     .findFirst()
                     .ifPresent(host -> terminal.sendTo(host.address, new Admin.AcceptClocks()));
         }

@@ -156,6 +156,10 @@ final class Host implements NodeConfig.Listener {
         return startedRelease != Release.CURRENT && !mayBeRemoved && !startedBehindFence;
     }
 
+    boolean knowsProbations() {
+        return !holdsUpgradeBack() || previous.release >= Feature.OUTAGE_PROBATION.release();
+    }
+
     /** A node on such a disk must be kept away by the hello of whoever has something new to send. */
     private boolean mustUnderstand(Hello caller) {
         return holdsUpgradeBack() || (startedBehindFence && !mayBeRemoved && previous.talksTo(caller));
@@ -165,7 +169,8 @@ final class Host implements NodeConfig.Listener {
         return process.isAlive()
                 && cluster.isDone()
                 && Stream.of(Feature.values())
-                        .anyMatch(feature -> feature.release() > previous.release && cluster.resultNow().has(feature));
+                        .anyMatch(feature -> feature.release() > previous.release
+                                && cluster.resultNow().has(feature));
     }
 
     /** Does what the comparison of replicas does to one that differs. */

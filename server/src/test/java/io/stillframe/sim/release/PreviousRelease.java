@@ -68,6 +68,11 @@ public final class PreviousRelease {
         return caller.format().oldest() <= format.version();
     }
 
+    @Override
+    public String toString() {
+        return String.valueOf(Release.versionOf(release));
+    }
+
     private static int formatOf(byte[] identity) {
         return Json.fromBytes(identity, JsonNode.class).required("format").asInt();
     }

@@ -13,7 +13,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The network of a node that reports the previous release. It fails the run at a frame which that release cannot read. */
-public record Wiretap(ServerNetwork network, PreviousRelease release, String nodeAddress, Predicate<Hello> mustUnderstand)
+public record Wiretap(
+        ServerNetwork network, PreviousRelease release, String nodeAddress, Predicate<Hello> mustUnderstand)
         implements ServerNetwork {
 
     @Override
@@ -42,7 +43,7 @@ public record Wiretap(ServerNetwork network, PreviousRelease release, String nod
         private boolean greeted;
 
         OldGreeter(Connection connection, PreviousRelease release) {
-this.release = release;
+            this.release = release;
             this.connection = connection;
         }
 
