@@ -341,6 +341,10 @@ class RejoinTest extends FailoverFixture {
     }
 
     private void deleteTheFormerBackups() {
+        simulator.await(
+                "the restores that have ended to release their holds",
+                Duration.ofSeconds(5),
+                () -> destination.files().keySet().stream().noneMatch(name -> name.startsWith("holds/")));
         String former = cluster.status().clusterId();
         Set<String> ids = archive.list().stream()
                 .filter(backup -> backup.clusterId().equals(former))

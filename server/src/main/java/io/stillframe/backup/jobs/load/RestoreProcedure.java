@@ -36,6 +36,7 @@ public final class RestoreProcedure implements Procedure {
         load = new FencedLoad(term, times, ledger, inheritance);
         RestorePlanner planner = new RestorePlanner(term, store, times, ledger, inheritance, schedules);
         new HistoryForFeeds(term, store, new Protections(term, times)).start();
+        new HistoryForRejoin(term, ledger).start();
         fills = new FillProcedure(planner, load);
         standbys = new StandbyProcedure(term, store, new Standby(term, times, inheritance), load, fills);
         rollbacks = new RollbackProcedure(planner, load);
