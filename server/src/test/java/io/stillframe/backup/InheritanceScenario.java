@@ -82,14 +82,18 @@ public final class InheritanceScenario {
         final String id;
 
         /** Unlike the cluster's own, it follows no successor. */
-        final AsyncClient client;
+        AsyncClient client;
 
         long job;
 
         Site(TestCluster cluster) {
             this.cluster = cluster;
             id = cluster.status().clusterId();
-            client = cluster.newClient(options -> options.withCluster(id));
+            client = newClient();
+        }
+
+        AsyncClient newClient() {
+            return cluster.newClient(options -> options.withCluster(id));
         }
     }
 
@@ -338,6 +342,9 @@ public final class InheritanceScenario {
     private void promote(Site standby, boolean atOnce) {
         maybeKillLeader(standby, Duration.ofMillis(100));
         standby.cluster.completed(standby.cluster.call(new JobCalls.PromoteJob(standby.job, atOnce)));
+        // Until it is declared the successor, a former source turns its earlier clients away.
+        simulator.runFor(Duration.ofSeconds(1));
+        standby.client = standby.newClient();
         standby.model.openByPromotionFrom(source.model);
     }
 

@@ -1,10 +1,7 @@
 package io.stillframe.backup.jobs.load;
 
-import io.stillframe.backup.api.RestoreMode;
-import io.stillframe.backup.jobs.ledger.ClusterFence;
 import io.stillframe.backup.jobs.ledger.ClusterRole;
 import io.stillframe.backup.jobs.ledger.Ledger;
-import io.stillframe.backup.jobs.state.JobStore;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.meta.Protection;
 import io.stillframe.meta.Setting;
