@@ -227,6 +227,11 @@ final class Failback {
                         job,
                         shown -> shown.lagSeconds() != null || shown.state().isFinal());
                 assertThat(job.state()).as("%s", job).isEqualTo(JobState.RUNNING);
+                // What should differ at this site is set again on the standby.
+                former.world()
+                        .shape()
+                        .settings()
+                        .forEach((name, value) -> former.terminal().call(new Admin.SetSetting(name, value)));
                 return job;
             }
             former.terminal().call(new JobCalls.CancelJob(begun.job().job()));
