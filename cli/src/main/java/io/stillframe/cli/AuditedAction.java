@@ -1,18 +1,12 @@
 package io.stillframe.cli;
 
 import io.stillframe.access.AuditEvent;
-import io.stillframe.access.AuditFile;
 import io.stillframe.archive.Archive;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.StillframeException;
-import io.stillframe.runtime.Futures;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
 /** A command that changes a collection without the cluster, and so must write its own audit lines. */
@@ -24,13 +18,8 @@ abstract class AuditedAction extends ClusterAction {
     @Mixin
     CollectionOptions collection;
 
-    @Option(
-            names = "--audit-log",
-            paramLabel = "FILE",
-            defaultValue = "${env:XDG_STATE_HOME:-${sys:user.home}/.local/state}/stillframe/audit.log",
-            description = "Where to log the change. Default: ~/.local/state/stillframe/audit.log. A node of the"
-                    + " cluster at --addr logs it too.")
-    Path auditLog;
+    @Mixin
+    AccountLog accountLog;
 
     /**
      * Makes the change only once its start has been logged, here or by a node.
@@ -40,7 +29,7 @@ abstract class AuditedAction extends ClusterAction {
      */
     final <T> T audited(
             String verb, AuditEvent start, Function<String, Call<Call.Ok>> noteOf, Function<Archive, T> change) {
-        List<String> problems = logHere(start);
+        List<String> problems = accountLog.save(start);
         if (!problems.isEmpty() && !logInCluster(noteOf.apply(start.outcome()))) {
             throw new Failure("nothing was " + verb + ", since this command " + problems.getFirst()
                     + ". Give --audit-log or --addr.");
@@ -55,22 +44,8 @@ abstract class AuditedAction extends ClusterAction {
             end = start.ended(failure);
             throw failure;
         } finally {
-            logHere(end).forEach(warning -> note("This command " + warning));
+            accountLog.save(end).forEach(warning -> note("This command " + warning));
             logInCluster(noteOf.apply(end.outcome()));
-        }
-    }
-
-    /** Returns once the event is on disk, or else with what is wrong. */
-    private List<String> logHere(AuditEvent event) {
-        try {
-            Files.createDirectories(auditLog.toAbsolutePath().resolveSibling(""));
-        } catch (IOException e) {
-            return List.of("cannot make the folder of its audit log: " + e);
-        }
-        try (AuditFile log = new AuditFile(auditLog)) {
-            return log.save(event)
-                    .handle((_, failure) -> failure == null ? List.<String>of() : List.of(Futures.messageOf(failure)))
-                    .join();
         }
     }
 

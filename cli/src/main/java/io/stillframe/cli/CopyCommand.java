@@ -1,5 +1,6 @@
 package io.stillframe.cli;
 
+import io.stillframe.access.AuditEvent;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.KeyChange;
 import io.stillframe.archive.copy.Copier;
@@ -8,6 +9,7 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.KeySource;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.prune.Sanction;
 import io.stillframe.archive.prune.Tiers;
 import io.stillframe.protocol.Timestamp;
 import io.stillframe.protocol.Timestamps;
@@ -17,9 +19,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -67,10 +72,14 @@ final class CopyCommand extends BackupCommands.OnCollection {
     @Option(names = "--keep-yearly", paramLabel = "N", description = TIER_HELP + "years.")
     int yearly;
 
+    @Mixin
+    AccountLog accountLog;
+
     private final long startedAt = Moment.nanosOf(Instant.now());
     private int backups;
     private long bytes;
     private int deleted;
+    private boolean warnedOfRules;
     private List<String> troubles = List.of();
     private long newsAtNanos = System.nanoTime();
 
@@ -85,6 +94,36 @@ final class CopyCommand extends BackupCommands.OnCollection {
         @Override
         public Long convert(String text) throws Exception {
             return Arguments.checked(ScheduleOption::keepNanos).convert(text);
+        }
+    }
+
+    /** Prunes only what has been logged. */
+    private final class Logged implements Sanction {
+        private static final int IDS_PER_EVENT = 40;
+
+        @Override
+        public void announce(List<String> ids) {
+            eventsOf(ids)
+                    .flatMap(start -> accountLog.save(start).stream())
+                    .findFirst()
+                    .ifPresent(problem -> {
+                        throw ArchiveException.refused("this command " + problem + ". Give --audit-log");
+                    });
+            news("Deleting from the copy: " + String.join(", ", ids) + ".");
+        }
+
+        @Override
+        public void onEnded(List<String> ids, @Nullable RuntimeException failure) {
+            deleted += failure == null ? ids.size() : 0;
+            eventsOf(ids)
+                    .flatMap(start -> accountLog.save(start.ended(failure)).stream())
+                    .forEach(warning -> note("This command " + warning));
+        }
+
+        private Stream<AuditEvent> eventsOf(List<String> ids) {
+            return ids.stream()
+                    .gather(Gatherers.windowFixed(IDS_PER_EVENT))
+                    .map(some -> AuditEvent.deletion(AuditedAction.WHO, AuditedAction.FROM, destination, some));
         }
     }
 
@@ -172,10 +211,11 @@ final class CopyCommand extends BackupCommands.OnCollection {
         long startNanos = System.nanoTime();
         // A single run tries a backup that fails only once, and so ends.
         long now = follow ? Moment.nanosOf(Instant.now()) : startedAt;
-        Copier.Progress progress = copier.step(Math.min(rate, STEP_BYTES_MAX), age -> now - age.toNanos(), ids -> {
-            deleted += ids.size();
-            news("Deleting from the copy: " + String.join(", ", ids) + ".");
-        });
+        Copier.Progress progress = copier.step(Math.min(rate, STEP_BYTES_MAX), now, null, new Logged());
+        if (progress.whyFilesMayBeLost() != null && !warnedOfRules) {
+            warnedOfRules = true;
+            news("Warning: the copy may lose backups: " + progress.whyFilesMayBeLost() + ".");
+        }
         backups += progress.listed().size();
         bytes += progress.bytes();
         if (follow) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,6 +122,39 @@ class CollectionCommandsTest {
 
         assertThat(cli.json("backup", "list", "there").get("backups")).hasSize(2);
         cli.json("backup", "copy", "here", "there", "--keep", "1h");
+    }
+
+    @Test
+    void aCopyIsPrunedOnlyWithALineInTheAuditLog(@TempDir Path logs) throws IOException {
+        String first = backUp("logged");
+        cli.json("backup", "copy", "logged", "logged-copy");
+        Path log = logs.resolve("audit.log");
+
+        for (int more = 0;
+                cli.json("backup", "list", "logged-copy")
+                        .get("backups")
+                        .findValuesAsText("id")
+                        .contains(first);
+                more++) {
+            assertThat(more).isLessThan(30);
+            backUp("logged");
+            List<String> times = cli.json("backup", "list", "logged")
+                    .get("backups")
+                    .findValuesAsText("as_of")
+                    .reversed();
+            long longestGapNanos = IntStream.range(1, Math.min(5, times.size()))
+                    .mapToLong(index -> Long.parseLong(times.get(index - 1)) - Long.parseLong(times.get(index)))
+                    .max()
+                    .orElseThrow();
+            String keep = (longestGapNanos / 1_000_000 + 1) + "ms";
+            cli.json("backup", "copy", "logged", "logged-copy", "--keep", keep, "--audit-log", log);
+        }
+
+        assertThat(Files.readAllLines(log))
+                .filteredOn(line -> line.contains(first + '"') && line.contains("logged-copy"))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("started"),
+                        line -> assertThat(line).contains("\"ok\""));
     }
 
     @Test

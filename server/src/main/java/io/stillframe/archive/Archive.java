@@ -406,6 +406,11 @@ public final class Archive implements AutoCloseable {
         hold(reader, clusterId, from, Math.max(now, inventory.newestTime()) + lifetime.toNanos());
     }
 
+    /** Call it after the first hold on a chain. Once it has returned, no deletion that was chosen earlier takes any of that. */
+    public void confirmHold(Chain chain) {
+        new ChainHold(inventory, eraser.notices(), chain).confirm();
+    }
+
     public void release(String reader) {
         holds.release(reader);
     }

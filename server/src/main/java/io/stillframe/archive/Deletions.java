@@ -8,10 +8,12 @@ import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.ReaderHolds;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.inventory.BeyondTheLog;
 import io.stillframe.archive.inventory.CollectionState;
 import io.stillframe.archive.inventory.Descent;
@@ -23,18 +25,21 @@ import io.stillframe.archive.prune.Eraser;
 import io.stillframe.archive.prune.Evidence;
 import io.stillframe.archive.prune.FoldedRounds;
 import io.stillframe.archive.prune.NamedDeletion;
+import io.stillframe.archive.prune.Past;
 import io.stillframe.archive.prune.Pins;
 import io.stillframe.archive.prune.Pruner;
 import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.Sanction;
 import io.stillframe.archive.prune.Surplus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -72,9 +77,9 @@ public final class Deletions {
         droppedWrites = new DroppedWrites(archive);
     }
 
-    /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. {@code announce} is given ids before they go, and may throw to keep them. */
-    public List<String> prune(Retention retention, Evidence evidence, Consumer<List<String>> announce) {
-        return pruner().prune(retention, evidence, announce);
+    /** Deletes the cluster's backups that nothing needs, and returns their ids. The newest state always stays. */
+    public List<String> prune(Retention retention, Evidence evidence, Sanction sanction) {
+        return pruner().prune(retention, evidence, sanction);
     }
 
     /** Why pruning leaves backups that the retention would let go if it kept only what follows the time. */
@@ -82,37 +87,36 @@ public final class Deletions {
         return pruner().surplus(inventory.view(Scope.ALL), retention, before);
     }
 
-    /**
-     * The former owners with a tenure whose backups hold nothing but this cluster's past.
-     *
-     * @param agrees whether one that last saved this configuration would let its backups go too
-     */
-    public Set<String> predecessorsOf(String clusterId, Predicate<Configuration> agrees) {
-        View view = inventory.view(Scope.ALL);
-        return new Descent(view, clusterId)
-                .endedTenures()
-                .filter(tenure -> !tenure.clusterId().equals(clusterId) && mayAge(tenure, view, agrees))
-                .map(Tenure::clusterId)
-                .collect(Collectors.toSet());
+    /** Once this returns, no deletion that has been chosen takes effect, unless it has already. */
+    public void shutOutEarlierChoices() {
+        inventory.fence();
     }
 
-    /** The tenures that fail that test, also this cluster's own. */
-    public List<Tenure> sparedTenuresOf(String clusterId, Predicate<Configuration> agrees) {
-        View view = inventory.view(Scope.ALL);
-        return new Descent(view, clusterId)
-                .endedTenures()
-                .filter(tenure -> !mayAge(tenure, view, agrees))
-                .toList();
+    /** What the backups say of the history of a cluster that has this configuration now. */
+    public Past pastOf(String clusterId, @Nullable Configuration present) {
+        return pastOf(clusterId, present, inventory.view(Scope.ALL));
     }
 
-    private boolean mayAge(Tenure tenure, View all, Predicate<Configuration> agrees) {
-        return agrees.test(Objects.requireNonNullElse(all.newestConfigurationAmong(tenure::made), Configuration.NONE))
-                && !hasDroppedWrites(tenure, all);
-    }
-
-    /** Whether this collection has a write of that tenure which its successor lacks. */
-    public boolean hasDroppedWrites(Tenure ended, View all) {
-        return droppedWrites.areIn(all, ended);
+    /** The same by this view of all backups. */
+    public Past pastOf(String clusterId, @Nullable Configuration present, View all) {
+        List<Past.Turn> turns = new ArrayList<>();
+        for (Tenure tenure : new Descent(all, clusterId, present).tenures()) {
+            List<BackupSummary> made =
+                    all.snapshot().backups().stream().filter(tenure::made).toList();
+            SortedSet<Long> times = made.stream()
+                    .filter(backup -> !RoundId.isRound(backup.id()))
+                    .map(BackupSummary::asOf)
+                    .collect(Collectors.toCollection(TreeSet::new));
+            boolean hasEnded = !turns.isEmpty();
+            turns.add(new Past.Turn(
+                    tenure,
+                    hasEnded ? all.newestConfigurationAmong(tenure::made) : present,
+                    hasEnded && droppedWrites.areIn(all, tenure),
+                    times,
+                    made.isEmpty() ? tenure.from() : made.getLast().asOf()));
+        }
+        Identity identity = all.snapshot().entry().identity();
+        return new Past(identity == null ? null : identity.id(), turns);
     }
 
     public Pins pins() {

@@ -4,7 +4,6 @@ import io.stillframe.archive.chain.ChainOutline;
 import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
-import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.CatalogWriter;
@@ -134,7 +133,7 @@ public final class EmptyRounds {
     }
 
     /**
-     * As the {@link Eraser} would, but all at once, since the files' names are known. What it leaves, the next fold takes.
+     * What it leaves, the next fold takes.
      *
      * @return the entry that is the newest afterwards, or null if that is not known
      */
@@ -154,15 +153,7 @@ public final class EmptyRounds {
             if (going.isEmpty() || !before.lists(heir.id()) || !readsBack(heir)) {
                 return null;
             }
-            List<String> ids = going.stream().map(Manifest::id).toList();
-            Entry barred = log.appendUnconfirmed(newest, newest.deleting(ids, before.backups()));
-            if (barred == null || log.newestNumber() != barred.number()) {
-                return null;
-            }
-            destination.delete(ids.stream().map(Layout::manifestOf).toList());
-            destination.delete(
-                    going.stream().map(round -> round.catalog().file()).toList());
-            return log.appendUnconfirmed(barred, barred.erased(ids));
+            return eraser.eraseEmptyRounds(before, going);
         } catch (ArchiveException failure) {
             LoggerFactory.getLogger(EmptyRounds.class)
                     .info("Empty rounds stay until the next fold: {}", failure.getMessage());

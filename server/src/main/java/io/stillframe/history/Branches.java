@@ -70,17 +70,6 @@ public record Branches(String cluster, List<Branch> all) {
                 .toList();
     }
 
-    /** Moves a moment back by the time from each later fork to its birth, in which no cluster of this history ran. */
-    public long skippingRecoveries(long moment) {
-        long found = moment;
-        for (Branch branch : ancestry()) {
-            if (branch.cause() == Cause.RESTORE && found < branch.openedAt() && branch.openedAt() != Branch.UNOPENED) {
-                found -= Math.max(0, branch.openedAt() - branch.forkedAt());
-            }
-        }
-        return found;
-    }
-
     /** The other clusters that this one has forked from. */
     public Set<String> sources() {
         return all.stream()

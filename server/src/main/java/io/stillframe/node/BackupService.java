@@ -166,7 +166,14 @@ public final class BackupService implements AutoCloseable {
                         keys));
         cluster.whenLeading(leader -> {
             Term term = new Term(
-                    cluster, leader, coordinating, sender, ranges::now, ranges::isClockSet, environment.newRandom());
+                    cluster,
+                    leader,
+                    coordinating,
+                    sender,
+                    ranges::now,
+                    ranges::isClockSet,
+                    environment::steadyNanos,
+                    environment.newRandom());
             RepairDesk.lead(term, Scheduler.start(term), ranges.timelines().clock());
         });
     }

@@ -16,6 +16,7 @@ import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.archive.inventory.Standing;
 import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.prune.Sanction;
 import io.stillframe.archive.prune.Tiers;
 import io.stillframe.archive.verify.Verification;
 import io.stillframe.history.Birth;
@@ -339,7 +340,7 @@ class BorrowedFullTest {
             Copier.Progress progress;
             int steps = 0;
             do {
-                progress = copier.step(2_000, age -> owners.owner.now() - age.toNanos(), _ -> {});
+                progress = copier.step(2_000, owners.owner.now(), null, Sanction.GIVEN);
                 assertThat(progress.problems()).isEmpty();
                 assertThat(run == 0 || progress.listed().isEmpty())
                         .as("%s", progress)

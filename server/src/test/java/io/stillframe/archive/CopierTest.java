@@ -12,13 +12,18 @@ import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.MemoryDestination.Operation;
+import io.stillframe.archive.destination.UnansweredDelete;
 import io.stillframe.archive.format.BackupSpec;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.log.CollectionLog;
+import io.stillframe.archive.log.Entry;
+import io.stillframe.archive.prune.Sanction;
 import io.stillframe.archive.prune.Tiers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -234,6 +239,141 @@ class CopierTest {
     }
 
     @Test
+    void aSlowDeleteNeverHitsABackupThatIsFetchedAgain() {
+        history.backUp(source(), incremental(400, 700));
+        copy();
+        MemoryDestination before = to;
+        for (int step = 0, left = -1; left < 0; step++) {
+            MemoryDestination slow = new MemoryDestination();
+            slow.files().putAll(before.files());
+            to = slow;
+            Copier pruner = begin(LAST_150);
+            to = slow.withoutFaults();
+            AtomicInteger callsLeft = new AtomicInteger(step);
+            slow.beforeEachCall((operation, _) -> {
+                if (operation != Operation.READ && callsLeft.getAndDecrement() == 0) {
+                    copy();
+                }
+            });
+
+            catchUp(pruner);
+
+            left = callsLeft.getAndSet(-1);
+            restorableInCopy();
+            assertThat(copy().problems()).isEmpty();
+            assertThat(restorableInCopy()).as("step %d", step).containsExactly(new Period(100, 700, CLUSTER));
+        }
+    }
+
+    @Test
+    void aBackupWhoseDeleteGotNoAnswerComesBackOnlyOnAnOperatorsWord() {
+        history.backUp(source(), incremental(400, 700));
+        copy();
+        to.beforeEachCall((operation, name) -> {
+            if (operation == Operation.DELETE && name.startsWith("data/inc-200-400/")) {
+                throw new UnansweredDelete(MemoryDestination.outage());
+            }
+        });
+        copy(LAST_150);
+        to = to.withoutFaults();
+
+        assertThat(copy().problems()).anyMatch(why -> why.contains("inc-200-400") && why.contains("holds/0.erasing"));
+        assertThat(ids(inCopy())).doesNotContain("inc-200-400");
+
+        to.files().keySet().removeIf(name -> name.endsWith(".erasing"));
+        assertThat(copy().problems()).isEmpty();
+        assertThat(restorableInCopy()).containsExactly(new Period(100, 700, CLUSTER));
+    }
+
+    @Test
+    void aLongPauseBetweenBackupsThatSaveNoOutagesAgesNothing() {
+        history.backUp(source(), full(440), full(460), full(480), full(690), full(700));
+
+        copy(new CopyRetention(35, Tiers.NONE));
+
+        assertThat(ids(inCopy())).containsExactly("full-440", "full-460", "full-480", "full-690", "full-700");
+    }
+
+    @Test
+    void aBackupThatAlwaysFailsHoldsUpNoOther() {
+        copy();
+        history.backUp(source(), incremental(420, 500), full(450));
+        from.beforeEachCall((_, name) -> {
+            if (name.startsWith("data/inc-420-500/") && name.endsWith(".data")) {
+                throw MemoryDestination.outage();
+            }
+        });
+        Copier copier = begin(CopyRetention.ALL);
+
+        for (int steps = 0; steps < 5; steps++) {
+            step(copier, 1 << 20);
+            now += Duration.ofSeconds(3).toNanos();
+        }
+
+        assertThat(ids(inCopy())).contains("full-450").doesNotContain("inc-420-500");
+    }
+
+    @Test
+    void aCopyThatMayNotDeleteUnlistsItsReplacedRounds() {
+        to.forbidDeletes();
+        source().deletions().pins().pin(round(410, 420).id(), null);
+        Copier copier = begin(CopyRetention.ALL);
+        for (long asOf = 421; asOf <= 620; asOf++) {
+            history.backUp(source(), round(asOf - 1, asOf));
+            catchUp(copier);
+        }
+        history.backUp(source(), incremental(400, 500), incremental(500, 610));
+        catchUp(copier);
+
+        now += Duration.ofMinutes(1).toNanos();
+
+        assertThat(catchUp(copier).problems()).isEmpty();
+        assertThat(ids(inCopy()).stream().filter(RoundId::isRound))
+                .hasSize(11)
+                .contains(round(410, 420).id());
+        assertThat(restorableInCopy()).containsExactly(new Period(100, 620, CLUSTER));
+        assertThat(inCopy().deletions().unfinished()).isEmpty();
+        assertThat(copy().bytes()).isZero();
+    }
+
+    /** As version 0.8.0 left it. The old rounds are only in the log. */
+    @Test
+    void aLogFullOfReplacedRoundsIsShortened() {
+        long first = Duration.ofDays(400).toNanos();
+        now = Duration.ofDays(500).toNanos();
+        copy();
+        CollectionLog log = inCopy().inventory().log();
+        Entry entry = inCopy().inventory().head().entry();
+        List<BackupSummary> kept = new ArrayList<>(inCopy().list());
+        List<BackupSummary> all = new ArrayList<>(kept);
+        for (long asOf = first + 1; asOf <= first + 30_000; asOf++) {
+            all.add(summaryOf(round(asOf - 1, asOf)));
+            if (asOf % 5 == 0) {
+                kept.add(summaryOf(incremental(asOf - 5, asOf)));
+                all.add(kept.getLast());
+            }
+        }
+        all.sort(BackupSummary.OLDEST_FIRST);
+        log.begin(
+                Entry.index(
+                        entry.number() + 1,
+                        entry.identity(),
+                        entry.identityNumber(),
+                        all,
+                        List.of(),
+                        List.of(),
+                        List.of()),
+                Layout.LOG);
+        to.forbidDeletes();
+
+        copy();
+
+        assertThat(inCopy().inventory().snapshot(Scope.ALL).backups())
+                .hasSize(kept.size())
+                .isEqualTo(kept);
+    }
+
+    @Test
     void aClustersOwnPruningLeavesItsCopyAlone() {
         copy();
 
@@ -393,14 +533,14 @@ class CopierTest {
             bytes += last.bytes();
             if (!last.more()) {
                 return new Copier.Progress(
-                        last.asOf(), last.lacking(), List.of(), bytes, false, last.problems(), List.of());
+                        last.asOf(), last.lacking(), List.of(), bytes, false, last.problems(), null, List.of());
             }
         }
         throw new AssertionError("it never ends");
     }
 
     private Copier.Progress step(Copier copier, long bytes) {
-        return copier.step(bytes, age -> now - age.toNanos(), _ -> {});
+        return copier.step(bytes, now, null, Sanction.GIVEN);
     }
 
     private MemoryDestination newSource() {
@@ -434,6 +574,22 @@ class CopierTest {
     private static BackupSpec round(long from, long asOf) {
         return new BackupSpec(
                 new RoundId(CLUSTER, 0, from, asOf).toString(), CLUSTER, Kind.INCREMENTAL, from, asOf, List.of());
+    }
+
+    private static BackupSummary summaryOf(BackupSpec spec) {
+        return new BackupSummary(
+                spec.id(),
+                CLUSTER,
+                spec.kind(),
+                spec.from(),
+                spec.asOf(),
+                List.of(),
+                0,
+                0,
+                History.KEY.id(),
+                false,
+                false,
+                false);
     }
 
     private static List<String> ids(Archive archive) {

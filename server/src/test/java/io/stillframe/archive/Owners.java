@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -10,7 +11,11 @@ import io.stillframe.archive.format.EncryptionKey;
 import io.stillframe.archive.format.Kind;
 import io.stillframe.archive.format.RangeStarts;
 import io.stillframe.archive.format.RoundId;
+import io.stillframe.archive.format.Window;
+import io.stillframe.archive.prune.Keep;
+import io.stillframe.archive.prune.Past;
 import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.RetentionRule;
 import io.stillframe.archive.prune.Tiers;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branch;
@@ -36,6 +41,8 @@ final class Owners {
         private final long clockError = random.nextInt(-20, 20) * SECOND;
         private Branches branches;
         long saved;
+        List<JsonNode> schedules = List.of();
+        final List<Window> outages = new ArrayList<>();
 
         private Cluster(String id) {
             this.id = id;
@@ -52,8 +59,10 @@ final class Owners {
                     .toList());
         }
 
-        private Configuration configuration() {
-            return Configuration.NONE.withBranches(branches.all());
+        Configuration configuration() {
+            return new Configuration(new TreeMap<>(), schedules)
+                    .withBranches(branches.all())
+                    .withOutages(List.copyOf(outages));
         }
     }
 
@@ -152,18 +161,20 @@ final class Owners {
     }
 
     List<String> prune(long keepFrom, Tiers tiers) {
+        Past past = archive.deletions().pastOf(owner.id, owner.configuration(), archive.view());
+        Retention rule = new RetentionRule(new Keep(1, tiers), past, null).toFetch(owner.now(), owner.now());
         return History.prune(
                 archive,
                 new Retention(
-                                owner.id,
-                                keepFrom,
-                                Set.of(),
-                                owner.now(),
-                                null,
-                                tiers,
-                                age -> owner.now() - age.toNanos())
-                        .after(archive.deletions().predecessorsOf(owner.id, _ -> true))
-                        .sparing(archive.deletions().sparedTenuresOf(owner.id, _ -> true)));
+                        owner.id,
+                        keepFrom,
+                        Set.of(),
+                        owner.now(),
+                        null,
+                        tiers,
+                        age -> owner.now() - age.toNanos(),
+                        rule.predecessors(),
+                        rule.spared()));
     }
 
     private String save(String id, Kind kind, long from) {

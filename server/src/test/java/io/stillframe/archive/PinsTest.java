@@ -57,6 +57,19 @@ class PinsTest {
     }
 
     @Test
+    void aPinnedIncrementalWhoseStartIsGoneKeepsEveryMomentThatItHad() {
+        Archive other = new Archive(new MemoryDestination(), null);
+        other.ownership().claim(CLUSTER, false, new Random(1));
+        history.backUp(other, History.full(150), History.full(250), History.incremental(100, 300), History.full(500));
+        other.deletions().pins().pin("inc-100-300", null);
+
+        History.prune(other, CLUSTER, 500);
+
+        assertThat(History.restore(other, 200L)).isEqualTo(history.stateAt(200));
+        assertThatThrownBy(() -> delete(other, "full-150")).hasMessageContaining("is pinned");
+    }
+
+    @Test
     void pruningLeavesAPinnedBackupAndItsChainUntilItIsUnpinned() {
         archive.deletions().pins().pin("inc-200-300", "audit");
 

@@ -179,6 +179,22 @@ class InheritedPruningTest extends ClusterFixture {
     }
 
     @Test
+    void anOutageOfTheirClusterDoesNotAgeThem() {
+        schedule(Duration.ofMinutes(5));
+        long moment = writeAndSave();
+        first.nodes.forEach(TestNode::cutPower);
+        pass(300);
+        first.nodes.forEach(TestNode::start);
+        pass(45);
+        failOver("b", NEWEST);
+        resume();
+
+        pass(45);
+
+        assertFirstRestores(moment);
+    }
+
+    @Test
     void theTimeUntilTheRecoveryDoesNotAgeThem() {
         schedule(KEEP);
         long moment = writeAndSave();

@@ -103,6 +103,31 @@ class ScheduledCopyTest extends ClusterFixture {
     }
 
     @Test
+    void aPauseFetchesNothingThatTheCopyHasPruned() {
+        create(
+                TestCluster.URI,
+                "'full': '*/10 * * * * *', 'policy': {'copy': {'uri': '/far', 'retention': {'keep_nanos': 20000000000}}}");
+        writeFor(105);
+        BackupSummary oldest = copy.list().getFirst();
+        assertThat(oldest).isNotEqualTo(archive.list().getFirst());
+
+        cluster.call(new ScheduleCalls.PauseSchedule(1));
+        pass(90);
+
+        assertThat(copy.list().getFirst()).isEqualTo(oldest);
+    }
+
+    @Test
+    void aRuleOfTheCopysStoreThatTakesBackupsIsNamed() {
+        far.haveHarmfulRule("rule 'tidy' expires files");
+        create(TestCluster.URI, COPIED);
+        writeFor(20);
+
+        assertThat(cluster.status().warnings())
+                .anyMatch(warning -> warning.contains("/far") && warning.contains("'tidy'"));
+    }
+
+    @Test
     void aWipedCopyIsStartedAgainOnlyOnAnOperatorsWord() {
         create(TestCluster.URI, COPIED);
         writeFor(20);

@@ -235,4 +235,8 @@ final class TestNode implements NodeConfig.Listener, Environment {
     public void onCannotRun(String reason) {
         halt(new IllegalStateException(reason));
     }
+
+    void pause(Duration time) {
+        process.pause(time.toNanos());
+    }
 }

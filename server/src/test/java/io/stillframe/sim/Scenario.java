@@ -1,6 +1,7 @@
 package io.stillframe.sim;
 
 import io.stillframe.archive.DeletionScenario;
+import io.stillframe.archive.RetentionScenario;
 import io.stillframe.backup.BorrowScenario;
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.backup.InheritanceScenario;
@@ -116,6 +117,8 @@ public enum Scenario {
     BORROW,
     /** One collection with damaged data, under every kind of deletion. */
     DELETION,
+    /** A year of a schedule and its copy on paper, with outages, failovers and slow deletes. */
+    RETENTION,
     /** Two clusters that share one collection, under random commands. */
     COLLECTION;
 
@@ -159,6 +162,7 @@ public enum Scenario {
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case BORROW -> new BorrowScenario(simulator).run();
             case DELETION -> new DeletionScenario(simulator).run();
+            case RETENTION -> new RetentionScenario(simulator).run();
             case COLLECTION -> new CollectionScenario(simulator).run();
             case OUTAGE -> new OutageScenario(simulator).run();
             case TIME -> new TimeScenario(simulator).run();

@@ -5,7 +5,9 @@ import io.stillframe.archive.ReadBack;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.BoundedExecutor;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.Identity;
+import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.inventory.CollectionState;
@@ -16,7 +18,13 @@ import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.inventory.Standing;
 import io.stillframe.archive.inventory.Tenure;
 import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.log.Entry;
+import io.stillframe.archive.prune.Notices;
+import io.stillframe.archive.prune.Past;
 import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.RetentionRule;
+import io.stillframe.archive.prune.Sanction;
+import io.stillframe.archive.prune.Steward;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,12 +32,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,6 +81,7 @@ public final class Copier {
      * @param bytes that it wrote
      * @param more whether another step has work to do now
      * @param problems what the copy lacks or keeps until somebody mends it
+     * @param whyFilesMayBeLost what the rules of the copy's store do to backups that are needed, if anything
      */
     public record Progress(
             long asOf,
@@ -80,6 +90,7 @@ public final class Copier {
             long bytes,
             boolean more,
             List<String> problems,
+            @Nullable String whyFilesMayBeLost,
             List<Delegation> delegations) {}
 
     /**
@@ -90,14 +101,17 @@ public final class Copier {
 
     private record Setback(ArchiveException failure, long at) {}
 
-    /** Both collections at one time, and what follows from that. */
+    /**
+     * Both collections at one time, and what follows from that.
+     *
+     * @param knownThrough the source's newest moment when the rule was made, which knows of no later outage
+     */
     private record Reading(
-            long sourceNumber,
+            Entry sourceEntry,
             MissingBackups plan,
             Set<String> pinned,
-            String clusterId,
-            Set<String> predecessors,
-            List<Tenure> spared,
+            RetentionRule rule,
+            long knownThrough,
             List<String> problems) {}
 
     private final Archive source;
@@ -114,10 +128,14 @@ public final class Copier {
     private final Map<String, Transfer> transfers = new HashMap<>();
     private final Map<String, Setback> setbacks = new TreeMap<>();
 
+    /** The backups that have failed. They come last, so that one which always fails holds up no other. */
+    private final Set<String> failed = new HashSet<>();
+
     private @Nullable Reading last;
     private @Nullable Long upkeepAt;
     private boolean deleting;
     private @Nullable String whyNotDeleted;
+    private @Nullable String whyFilesMayBeLost;
     private long bytesCopied;
 
     /**
@@ -145,23 +163,18 @@ public final class Copier {
     /**
      * Copies about this many bytes, and at least a file. After a failure another step may follow.
      *
-     * @param ago gives the time that is surely so long ago
-     * @param announce is given the ids that the retention is about to delete, and may throw to keep them
+     * @param steward null if no schedule runs this copier
+     * @param sanction null to prune nothing. It still fetches only what its retention keeps
      */
-    public Progress step(long bytes, ToLongFunction<Duration> ago, Consumer<List<String>> announce) {
-        long now = ago.applyAsLong(Duration.ZERO);
+    public Progress step(long bytes, long now, @Nullable Steward steward, @Nullable Sanction sanction) {
         boolean upkeepDue = upkeepAt == null || hasPassed(UPKEEP_PERIOD, upkeepAt, now);
         boolean retryDue = setbacks.values()
                 .removeIf(setback ->
                         hasPassed(setback.failure().mayPass() ? OUTAGE_PAUSE : DAMAGE_PAUSE, setback.at(), now));
         Reading before = last;
         last = null;
-        Reading reading = before == null
-                        || upkeepDue
-                        || retryDue
-                        || before.sourceNumber() != source.inventory().log().newestNumber()
-                ? read(ago, upkeepDue)
-                : before;
+        Reading reading = before == null || upkeepDue || retryDue ? null : update(before, now);
+        reading = reading != null ? reading : read(now, steward, upkeepDue);
         if (upkeepDue) {
             upkeep.sweep(source);
             upkeepAt = now;
@@ -175,15 +188,9 @@ public final class Copier {
         // A pin may be waiting for its backup, and needs more than that one.
         if (deleting
                 && !stale
-                && reading.plan().wanted().stream()
-                        .noneMatch(b -> reading.pinned().contains(b.id()))) {
-            deleteSome(
-                    retention
-                            .of(reading.clusterId(), reading.plan().newest(), ago)
-                            .after(reading.predecessors())
-                            .sparing(reading.spared()),
-                    bytes,
-                    announce);
+                && reading.plan().wanted().stream().map(BackupSummary::id).noneMatch(reading.pinned()::contains)) {
+            long newest = Math.min(reading.plan().newest(), reading.knownThrough());
+            deleteSome(reading.rule().inCopy(newest, now), bytes, now, sanction);
         } else {
             deleting &= lacksMore;
         }
@@ -201,6 +208,7 @@ public final class Copier {
                 bytesCopied - bytesBefore,
                 lacksMore || deleting,
                 problems,
+                whyFilesMayBeLost,
                 delegations.takeFresh());
     }
 
@@ -213,12 +221,63 @@ public final class Copier {
         } else if (failure == null) {
             copiedByOthers.add(delegation.id());
         } else {
-            setbacks.put(delegation.id(), new Setback(failure, now));
+            setBack(delegation.id(), failure, now);
         }
     }
 
-    private Reading read(ToLongFunction<Duration> ago, boolean thorough) {
+    /** Has the next step prune, as when its sanction has come into force. */
+    public void pruneSoon() {
+        deleting = true;
+    }
+
+    /**
+     * The reading with the source's new rounds, for which it reads only the newest chains. So a round costs no more as the copy ages.
+     * Null if anything else has happened.
+     */
+    private @Nullable Reading update(Reading before, long now) {
+        Entry known = before.sourceEntry();
+        if (known.number() == source.inventory().log().newestNumber()) {
+            return before;
+        }
+        if (!before.problems().isEmpty()
+                || !setbacks.isEmpty()
+                || !before.plan().wanted().isEmpty()) {
+            return null;
+        }
+        Keyring keys = source.inventory().keys();
+        Scope recent = Scope.chainsFrom(
+                before.rule().past().clusterId(), keys.encrypts(), before.plan().newest());
+        View from = source.inventory().view(recent);
+        Entry entry = from.snapshot().entry();
+        if (!Objects.equals(entry.identity(), known.identity())
+                || !entry.pinned().equals(known.pinned())
+                || entry.added().stream()
+                        .anyMatch(backup ->
+                                backup.asOf() < from.since() && !known.added().contains(backup))
+                || !from.damaged().isEmpty()) {
+            return null;
+        }
+        notes.copyNotesOfHistory();
+        View to = copy.inventory().view(recent);
+        CopyIdentity.requireCopy(to.snapshot().entry().identity());
+        long since = Math.max(from.since(), to.since());
+        MissingBackups plan = new MissingBackups(
+                from.fitFor(COPYING).only(backup -> backup.asOf() >= since).all(),
+                to.fitFor(Purpose.INHERITING).all(),
+                before.pinned(),
+                before.rule().toFetch(before.knownThrough(), now),
+                full -> !from.has(full, Standing.UNPROVED));
+        return to.damaged().isEmpty()
+                        && plan.wanted().stream().allMatch(backup -> RoundId.isRound(backup.id()) && keys.opens(backup))
+                ? new Reading(entry, plan, before.pinned(), before.rule(), before.knownThrough(), List.of())
+                : null;
+    }
+
+    private Reading read(long now, @Nullable Steward steward, boolean thorough) {
         identity.catchUp(source.inventory().head(), copy.inventory().head());
+        if (thorough) {
+            upkeep.keepLogShort(now);
+        }
         View from = viewOf(source, thorough);
         // After the log, so that no backup in it arrives before a note that it needs.
         notes.copyNotesOfHistory();
@@ -230,6 +289,7 @@ public final class Copier {
         }
         Set<String> listedThere = from.snapshot().ids();
         setbacks.keySet().retainAll(listedThere);
+        failed.retainAll(listedThere);
 
         List<BackupSummary> held = to.fitFor(Purpose.INHERITING).all();
         Set<String> heldIds = held.stream().map(BackupSummary::id).collect(Collectors.toSet());
@@ -240,6 +300,8 @@ public final class Copier {
             copyProofs(held.stream()
                     .filter(backup -> listedThere.contains(backup.id()))
                     .toList());
+            whyFilesMayBeLost = copy.deletions()
+                    .whyFilesMayBeLost(to.contents(), retention.keep().neededNanos(), now);
         }
 
         Map<String, String> unfit = new TreeMap<>(from.damaged());
@@ -253,42 +315,48 @@ public final class Copier {
             }
         }
         unfit.keySet().removeAll(heldIds);
-        Set<String> predecessors = new HashSet<>();
-        List<Tenure> spared = new ArrayList<>();
-        List<Tenure> tenures = retention.keepNanos() == 0
-                ? List.of()
-                : new Descent(from, owner.cluster()).endedTenures().toList();
-        for (Tenure ended : tenures) {
-            if (source.deletions().hasDroppedWrites(ended, from)
-                    || copy.deletions().hasDroppedWrites(ended, to)) {
-                spared.add(ended);
-            } else if (!ended.clusterId().equals(owner.cluster())) {
-                predecessors.add(ended.clusterId());
-            }
-        }
         long sourceAsOf = MissingBackups.newestIn(from.fitFor(COPYING));
+        long newest = Math.max(sourceAsOf, to.contents().newestAsOf(owner.cluster()));
+        RetentionRule rule = ruleFor(owner.cluster(), steward, from, to);
         MissingBackups plan = new MissingBackups(
                 offered,
                 held,
                 pinned,
-                retention
-                        .of(owner.cluster(), Math.max(sourceAsOf, to.contents().newestAsOf(owner.cluster())), ago)
-                        .after(predecessors)
-                        .sparing(spared),
+                rule.toFetch(newest, now),
                 full -> !(listedThere.contains(full.id()) ? from : to).has(full, Standing.UNPROVED));
         Set<String> wanted = plan.wanted().stream().map(BackupSummary::id).collect(Collectors.toSet());
         transfers.keySet().retainAll(wanted);
         copiedByOthers.retainAll(wanted);
         return new Reading(
-                from.snapshot().entry().number(),
+                from.snapshot().entry(),
                 plan,
                 pinned,
-                owner.cluster(),
-                predecessors,
-                spared,
+                rule,
+                newest,
                 unfit.entrySet().stream()
                         .map(why -> notCopied(why.getKey(), why.getValue()))
                         .toList());
+    }
+
+    /** Until a new owner has a backup, only it knows its history. The rule is then still its predecessor's, by which nothing is deleted. */
+    private RetentionRule ruleFor(String owner, @Nullable Steward given, View from, View to) {
+        if (!retention.keep().prunes()) {
+            Tenure whole = new Tenure(owner, 0, Tenure.NEVER, Tenure.NEVER);
+            return new RetentionRule(
+                    retention.keep(),
+                    new Past(null, List.of(new Past.Turn(whole, null, false, new TreeSet<>(), 0))),
+                    null);
+        }
+        Steward steward = given != null && given.clusterId().equals(owner) ? given : null;
+        List<BackupSummary> listed = from.snapshot().backups();
+        String latest = listed.isEmpty() ? owner : listed.getLast().clusterId();
+        String clusterId = steward != null || new Descent(from, owner).follows(latest) ? owner : latest;
+        Configuration present = steward != null ? steward.configuration() : from.newestConfigurationOf(clusterId);
+        present = present != null ? present : to.newestConfigurationOf(clusterId);
+        Past past = source.deletions()
+                .pastOf(clusterId, present, from)
+                .plus(copy.deletions().pastOf(clusterId, present, to));
+        return new RetentionRule(retention.keep(), past, steward);
     }
 
     private static View viewOf(Archive archive, boolean thorough) {
@@ -320,7 +388,7 @@ public final class Copier {
             try {
                 boolean hasFiles = copiedByOthers.contains(id);
                 if (!hasFiles && delegations.isForOthers(backup)) {
-                    copy.eraser().eraseIfBarred(List.of(id));
+                    clearWayFor(id);
                     delegations.copy(backup, source);
                     continue;
                 }
@@ -339,8 +407,9 @@ public final class Copier {
                 }
             } catch (ArchiveException failure) {
                 onFailure(backup, failure, now);
-                return false;
+                return failure.mayPass() && setbacks.containsKey(id);
             }
+            failed.remove(id);
             reading.plan().onListed(backup);
             upkeep.onReadBack(id, null, now);
             listed.add(id);
@@ -351,10 +420,36 @@ public final class Copier {
     }
 
     private Optional<BackupSummary> next(MissingBackups plan) {
-        return plan.next(
-                backup -> transfers.containsKey(backup.id()) || copiedByOthers.contains(backup.id()),
-                backup -> !setbacks.containsKey(backup.id())
-                        && (copiedByOthers.contains(backup.id()) || !delegations.mustWait(backup)));
+        Predicate<BackupSummary> isBegun =
+                backup -> transfers.containsKey(backup.id()) || copiedByOthers.contains(backup.id());
+        Predicate<BackupSummary> mayTry = backup -> !setbacks.containsKey(backup.id())
+                && (copiedByOthers.contains(backup.id()) || !delegations.mustWait(backup));
+        return plan.next(isBegun, mayTry.and(backup -> !failed.contains(backup.id())))
+                .or(() -> plan.next(isBegun, mayTry));
+    }
+
+    private void setBack(String id, ArchiveException failure, long now) {
+        setbacks.put(id, new Setback(failure, now));
+        failed.add(id);
+    }
+
+    private void clearWayFor(String id) {
+        copy.eraser().eraseIfBarred(List.of(id));
+        requireNoLateDelete(id);
+    }
+
+    /** A backup that was deleted here comes back under the same names. */
+    private void requireNoLateDelete(String id) {
+        for (Notices.Notice notice : copy.eraser().notices().all(Notices.Kind.ERASING)) {
+            if (notice.ids().contains(id)) {
+                throw new ArchiveException(
+                        "it was deleted from the copy, and the store has not confirmed all of that. If this lasts, make sure that"
+                                + " the process which deleted it has ended or moved on, and remove the copy's file "
+                                + notice.file(),
+                        true,
+                        null);
+            }
+        }
     }
 
     private void forget(String id) {
@@ -363,7 +458,7 @@ public final class Copier {
     }
 
     private Transfer transferOf(BackupSummary backup) {
-        copy.eraser().eraseIfBarred(List.of(backup.id()));
+        clearWayFor(backup.id());
         return new Transfer(
                 source,
                 copy,
@@ -379,7 +474,7 @@ public final class Copier {
             forget(backup.id());
         }
         if (source.inventory().snapshot(Scope.since(backup.asOf())).lists(backup.id())) {
-            setbacks.put(backup.id(), new Setback(failure, now));
+            setBack(backup.id(), failure, now);
         }
     }
 
@@ -401,6 +496,8 @@ public final class Copier {
             if (isListed && attempts > 0) {
                 break;
             }
+            // Between the reading of the log and the look at the files.
+            requireNoLateDelete(summary.id());
             if (now.entry().erasing().contains(summary.id())
                     || !MissingBackups.follows(summary, view.dependable())
                     || !copy.eraser().hasItsFiles(backup)) {
@@ -419,9 +516,9 @@ public final class Copier {
     }
 
     /** Trouble with deleting must not hold up the copying. */
-    private void deleteSome(Retention kept, long bytes, Consumer<List<String>> announce) {
+    private void deleteSome(Retention kept, long bytes, long now, @Nullable Sanction sanction) {
         try {
-            deleting = upkeep.advance(kept, bytes, announce);
+            deleting = upkeep.advance(kept, bytes, now, sanction);
             whyNotDeleted = deleting ? whyNotDeleted : null;
         } catch (ArchiveException failure) {
             deleting = false;

@@ -2,14 +2,12 @@ package io.stillframe.archive.copy;
 
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.format.RoundId;
-import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.Keep;
 import io.stillframe.archive.prune.Tiers;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 
 /**
@@ -61,11 +59,7 @@ public record CopyRetention(long keepNanos, Tiers tiers) {
         }
     }
 
-    /** Ages count from the newest backup, so a copy whose source has stopped loses nothing more. */
-    Retention of(String clusterId, long newest, ToLongFunction<Duration> ago) {
-        long keepFrom = keepNanos == 0
-                ? Long.MIN_VALUE
-                : Math.min(newest - keepNanos, ago.applyAsLong(Duration.ofNanos(keepNanos)));
-        return new Retention(clusterId, keepFrom, Set.of(), ago.applyAsLong(Duration.ZERO), null, tiers, ago);
+    public Keep keep() {
+        return new Keep(keepNanos, tiers);
     }
 }

@@ -13,8 +13,10 @@ import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.prune.Evidence;
 import io.stillframe.archive.prune.FoldedRounds;
+import io.stillframe.archive.prune.Notices;
 import io.stillframe.archive.prune.Pruner;
 import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.Sanction;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import java.time.Duration;
@@ -27,7 +29,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +54,16 @@ final class CopyUpkeep {
     private final Set<String> readBack = new HashSet<>();
     private final Delegations delegations;
     private final Map<String, Obstacle> obstacles = new TreeMap<>();
+    private final LeftoverRounds leftovers;
     private @Nullable Reading reading;
     private long foldedBy;
+    private boolean mayDelete;
 
     CopyUpkeep(Archive copy, Executor executor, Delegations delegations) {
         this.delegations = delegations;
         this.copy = copy;
         this.executor = executor;
+        leftovers = new LeftoverRounds(copy);
     }
 
     /** Somebody has just read this one back, or failed to. */
@@ -89,33 +93,33 @@ final class CopyUpkeep {
         obstacles.keySet().retainAll(listed);
     }
 
-    /** Goes on for about this many bytes. False once nothing is left that it can do now. */
-    boolean advance(Retention retention, long bytes, Consumer<List<String>> announce) {
+    /** Goes on for about this many bytes, and prunes only with a sanction. False once nothing is left that it can do now. */
+    boolean advance(Retention retention, long bytes, long now, @Nullable Sanction sanction) {
         Reading present = reading;
         if (present != null) {
             reading = null;
             try {
-                read(present, bytes, retention.now());
+                read(present, bytes, now);
             } catch (ArchiveException failure) {
-                onReadBack(present.id(), failure, retention.now());
+                onReadBack(present.id(), failure, now);
             }
             return true;
         }
         Evidence evidence = new Evidence(readBack);
         copy.deletions().finishDeleting();
-        fold(retention, evidence);
-        if (retention.keepFrom() > Long.MIN_VALUE) {
-            new Pruner(holds(), copy.eraser(), copy.merges().proofs(), CopyUpkeep::mayDelete)
-                    .prune(retention, evidence, announce);
+        fold(retention.clusterId(), now, evidence);
+        if (sanction != null && retention.keepFrom() > Long.MIN_VALUE) {
+            new Pruner(holds(), copy.eraser(), copy.merges().proofs(), CopyUpkeep::isCopyOf)
+                    .prune(retention, evidence, sanction);
         }
-        if (evidence.wanted().isEmpty()) {
+        if (evidence.isSpent()) {
             readBack.clear();
             obstacles.clear();
             return false;
         }
         for (String id : evidence.wanted()) {
             Obstacle obstacle = obstacles.get(id);
-            if (obstacle != null && retention.now() < obstacle.until()) {
+            if (obstacle != null && now < obstacle.until()) {
                 continue;
             }
             BackupSummary summary = copy.listed(id);
@@ -130,8 +134,27 @@ final class CopyUpkeep {
         return false;
     }
 
-    /** Deletes the files of the backups that the source let go before they were complete here. */
+    /** Call it before each reading of the copy's whole log, which it keeps short. */
+    void keepLogShort(long now) {
+        try {
+            copy.destination().requireRightToDelete();
+            mayDelete = true;
+        } catch (SetupException forbidden) {
+            mayDelete = false;
+        }
+        leftovers.unlist(now - FOLD_DELAY.toNanos(), mayDelete);
+    }
+
+    /** Deletes the files of the backups that the source let go before they were complete here, and the notices about such backups. */
     void sweep(Archive source) {
+        if (!mayDelete) {
+            return;
+        }
+        copy.eraser()
+                .notices()
+                .sweep(
+                        Notices.Kind.ERASING,
+                        () -> source.inventory().snapshot(Scope.ALL).ids());
         List<String> unfinished = copy.eraser().unfinished();
         if (unfinished.isEmpty()) {
             return;
@@ -145,16 +168,16 @@ final class CopyUpkeep {
                 .forEach(copy.eraser()::discard));
     }
 
-    private void fold(Retention retention, Evidence evidence) {
-        long endedBy = retention.ago().applyAsLong(FOLD_DELAY);
+    private void fold(String clusterId, long now, Evidence evidence) {
+        long endedBy = now - FOLD_DELAY.toNanos();
         unlessForbidden(() -> {
             Inventory inventory = copy.inventory();
             long newest = inventory.snapshot(new Scope(_ -> true)).backups().stream()
                     .mapToLong(backup -> backup.asOf())
                     .max()
                     .orElse(0);
-            new FoldedRounds(copy.destination(), inventory.keys(), holds(), copy.eraser(), CopyUpkeep::mayDelete)
-                    .delete(retention.clusterId(), Math.max(0, foldedBy - Scope.RECENT_NANOS), endedBy, evidence);
+            new FoldedRounds(copy.destination(), inventory.keys(), holds(), copy.eraser(), CopyUpkeep::isCopyOf)
+                    .delete(clusterId, Math.max(0, foldedBy - Scope.RECENT_NANOS), endedBy, evidence);
             foldedBy = evidence.wanted().isEmpty() ? Math.min(endedBy, newest) : foldedBy;
         });
     }
@@ -188,7 +211,7 @@ final class CopyUpkeep {
         }
     }
 
-    private static boolean mayDelete(CollectionState now, String clusterId) {
+    private static boolean isCopyOf(CollectionState now, String clusterId) {
         Identity identity = now.entry().identity();
         return identity != null && identity.isCopy() && identity.cluster().equals(clusterId);
     }

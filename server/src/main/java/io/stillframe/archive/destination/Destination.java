@@ -101,7 +101,15 @@ public interface Destination extends AutoCloseable {
     /** Deletes those of the files that exist, and fails if the whole collection has vanished. A folder goes with its last file. */
     void delete(List<String> names);
 
-    /** The same for files that do no harm if they stay, as they do with a key that may not delete. */
+    /**
+     * The same for names that may be written again. Unless it throws an {@link UnansweredDelete}, nothing that it has sent takes
+     * effect after it has ended.
+     */
+    default void deleteWithoutRetry(List<String> names) {
+        delete(names);
+    }
+
+    /** Deletes files that do no harm if they stay, as they do with a key that may not delete. */
     default void deleteIfAllowed(List<String> names) {
         try {
             delete(names);

@@ -8,8 +8,10 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.SdkHttpResponse;
@@ -26,6 +28,7 @@ final class S3Bucket implements AutoCloseable {
     private final S3Clients clients;
     private final S3Shortcut shortcut;
     private @Nullable S3Client client;
+    private @Nullable S3Client singleTries;
     private @Nullable S3Uploader uploader;
     private volatile boolean versioned;
     private volatile boolean expiring;
@@ -94,8 +97,31 @@ final class S3Bucket implements AutoCloseable {
     }
 
     <T extends @Nullable Object> T call(Action action, String name, Function<S3Client, T> request) {
+        return call(this::client, action, name, request);
+    }
+
+    /** A delete that is sent once. */
+    <T> T deleteWithoutRetry(String name, Function<S3Client, T> request) {
+        return call(this::singleTries, Action.DELETE, name, s3 -> {
+            try {
+                return request.apply(s3);
+            } catch (SdkClientException | UncheckedIOException e) {
+                throw new UnansweredDelete(S3Errors.noAnswer(Action.DELETE, addressOf(name), e));
+            }
+        });
+    }
+
+    private synchronized S3Client singleTries() {
+        if (singleTries == null) {
+            singleTries = clients.forSingleTries();
+        }
+        return singleTries;
+    }
+
+    private <T extends @Nullable Object> T call(
+            Supplier<S3Client> sender, Action action, String name, Function<S3Client, T> request) {
         try {
-            return request.apply(client());
+            return request.apply(sender.get());
         } catch (S3Exception e) {
             if (S3Errors.mayBlameCredentials(action, e)) {
                 clients.doubtCredentials();
@@ -124,6 +150,9 @@ final class S3Bucket implements AutoCloseable {
     public synchronized void close() {
         if (client != null) {
             client.close();
+        }
+        if (singleTries != null) {
+            singleTries.close();
         }
         if (uploader != null) {
             uploader.close();

@@ -110,6 +110,12 @@ final class S3Clients {
         return create(found, http, timeouts.silence(), ATTEMPTS_MAX, shortcut);
     }
 
+    /** For requests that must not be left behind by a repeat. It waits for an answer as long as a request may take. */
+    S3Client forSingleTries() {
+        AwsSettings found = settings.get();
+        return create(found, AwsHttpService.builder(found), timeouts.attempt(), 1, newShortcut());
+    }
+
     /**
      * For files, whose requests each bring a time limit. Silence says nothing here: a slow store reads from its
      * socket's buffer for long after the last byte was sent.

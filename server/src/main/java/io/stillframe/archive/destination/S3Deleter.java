@@ -2,6 +2,7 @@ package io.stillframe.archive.destination;
 
 import io.stillframe.archive.destination.S3Errors.Action;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -10,7 +11,7 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Deletes files in batches or, where the store lacks that call, one by one. */
-record S3Deleter(S3Bucket bucket, S3Findings findings) {
+record S3Deleter(S3Bucket bucket, S3Findings findings, boolean retries) {
     private static final int DELETES_PER_REQUEST_MAX = 1_000;
 
     void delete(List<String> names) {
@@ -18,7 +19,7 @@ record S3Deleter(S3Bucket bucket, S3Findings findings) {
     }
 
     private void deleteSome(List<String> names) {
-        if (findings.lacksBatchDeletes || !bucket.call(Action.DELETE, names.getFirst(), s3 -> tryBatch(s3, names))) {
+        if (findings.lacksBatchDeletes || !send(names.getFirst(), s3 -> tryBatch(s3, names))) {
             names.stream()
                     .gather(Gatherers.mapConcurrent(S3Clients.CALLS_AT_ONCE, this::deleteOne))
                     .forEach(_ -> {});
@@ -52,7 +53,7 @@ record S3Deleter(S3Bucket bucket, S3Findings findings) {
     }
 
     private boolean deleteOne(String name) {
-        return bucket.call(Action.DELETE, name, s3 -> {
+        return send(name, s3 -> {
             try {
                 s3.deleteObject(request -> request.bucket(bucket.name()).key(bucket.keyOf(name)));
                 return true;
@@ -60,5 +61,9 @@ record S3Deleter(S3Bucket bucket, S3Findings findings) {
                 return false;
             }
         });
+    }
+
+    private boolean send(String name, Function<S3Client, Boolean> request) {
+        return retries ? bucket.call(Action.DELETE, name, request) : bucket.deleteWithoutRetry(name, request);
     }
 }

@@ -183,7 +183,12 @@ final class S3Destination implements Destination {
     /** Old versions are left alone: keeping them from whoever holds these credentials is what versioning is for. */
     @Override
     public void delete(List<String> names) {
-        new S3Deleter(bucket, findings).delete(names);
+        new S3Deleter(bucket, findings, true).delete(names);
+    }
+
+    @Override
+    public void deleteWithoutRetry(List<String> names) {
+        new S3Deleter(bucket, findings, false).delete(names);
     }
 
     @Override

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param lost the periods in which repairs may have lost writes. No incremental takes those out of a state that has them
  * @param branches its cluster's ledger of history; none before that had finalized the upgrade to 0.8.0
  * @param users null before version 0.8.1
+ * @param outages when its cluster did not run, or its clocks jumped; null before version 0.8.1
  */
 public record Configuration(
         SortedMap<String, String> settings,
@@ -41,7 +42,8 @@ public record Configuration(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<UnsettledPeriod> unsettled,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Window> lost,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Branch> branches,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UserNames users) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable UserNames users,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Window> outages) {
     public static final Configuration NONE = new Configuration(Collections.emptySortedMap(), List.of());
 
     public Configuration {
@@ -56,35 +58,44 @@ public record Configuration(
 
     public Configuration(
             SortedMap<String, String> settings, List<JsonNode> schedules, List<UnsettledPeriod> unsettled) {
-        this(settings, schedules, null, false, false, unsettled, List.of(), List.of(), null);
+        this(settings, schedules, null, false, false, unsettled, List.of(), List.of(), null, null);
     }
 
     public Configuration withRanges(RangeStarts starts) {
         return new Configuration(
-                settings, schedules, starts.pack(), soundPast, formed, unsettled, lost, branches, users);
+                settings, schedules, starts.pack(), soundPast, formed, unsettled, lost, branches, users, outages);
     }
 
     public Configuration withSoundPast(boolean sound) {
-        return new Configuration(settings, schedules, ranges, sound, sound, unsettled, lost, branches, users);
+        return new Configuration(settings, schedules, ranges, sound, sound, unsettled, lost, branches, users, outages);
     }
 
     public Configuration withLost(List<Window> windows) {
-        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, windows, branches, users);
+        return new Configuration(
+                settings, schedules, ranges, soundPast, formed, unsettled, windows, branches, users, outages);
     }
 
     public Configuration withBranches(List<Branch> ledger) {
-        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, lost, ledger, users);
+        return new Configuration(
+                settings, schedules, ranges, soundPast, formed, unsettled, lost, ledger, users, outages);
     }
 
     public Configuration withUsers(@Nullable UserNames names) {
-        return new Configuration(settings, schedules, ranges, soundPast, formed, unsettled, lost, branches, names);
+        return new Configuration(
+                settings, schedules, ranges, soundPast, formed, unsettled, lost, branches, names, outages);
+    }
+
+    public Configuration withOutages(@Nullable List<Window> gaps) {
+        return new Configuration(
+                settings, schedules, ranges, soundPast, formed, unsettled, lost, branches, users, gaps);
     }
 
     /** Also without all else that is only about one full. */
     public Configuration withoutRanges() {
         return new Configuration(settings, schedules, unsettled)
                 .withBranches(branches)
-                .withUsers(users);
+                .withUsers(users)
+                .withOutages(outages);
     }
 
     /** The form that it has in a manifest. */

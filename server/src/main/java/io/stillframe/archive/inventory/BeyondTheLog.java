@@ -8,6 +8,7 @@ import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Manifest;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.inventory.CollectionState.Source;
 import java.util.List;
 import java.util.NavigableMap;
@@ -98,11 +99,13 @@ public record BeyondTheLog(
     private Contents laterThan(CollectionState log, List<String> names) {
         Set<String> ids = LogFromManifests.idsAmong(names, log.entry().erasing());
         ids.removeAll(log.ids());
+        long end = endOf(log);
+        // A copy that may not delete has thousands that it has unlisted.
+        ids.removeIf(id -> RoundId.parse(id) instanceof RoundId round && round.asOf() <= end);
         Contents found = inventory.manifests().readWhatCanBe(List.copyOf(ids));
         NavigableMap<String, String> damaged = new TreeMap<>(found.damaged());
         damaged.keySet()
                 .removeIf(id -> destination.listFirst(Layout.folderOf(id)).isEmpty());
-        long end = endOf(log);
         return new Contents(
                 found.backups().stream()
                         .filter(backup -> backup.asOf() > end && hasCatalog(backup.id()))

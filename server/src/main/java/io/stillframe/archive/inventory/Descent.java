@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a cluster's history comes from those of a collection's other clusters, by the ledgers in their newest backups. */
@@ -22,9 +21,14 @@ public final class Descent {
     private final List<Branch> ancestry;
 
     public Descent(View view, String clusterId) {
+        this(view, clusterId, view.newestConfigurationOf(clusterId));
+    }
+
+    /** By this configuration of the cluster's, in place of the newest in the view. */
+    public Descent(View view, String clusterId, @Nullable Configuration configuration) {
         this.view = view;
         this.clusterId = clusterId;
-        configuration = view.newestConfigurationOf(clusterId);
+        this.configuration = configuration;
         ancestry = ledger(clusterId, configuration).ancestry();
     }
 
@@ -44,10 +48,6 @@ public final class Descent {
             }
         }
         return tenures;
-    }
-
-    public Stream<Tenure> endedTenures() {
-        return tenures().stream().skip(1);
     }
 
     /**

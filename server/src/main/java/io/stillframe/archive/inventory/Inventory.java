@@ -129,6 +129,22 @@ public record Inventory(CollectionLog log, Manifests manifests, LogFromManifests
         return false;
     }
 
+    /** Once this returns, no entry counts that is offered on a reading from before the call, unless it did already. */
+    public void fence() {
+        CollectionState first = head();
+        if (first.source() == Source.NO_LOG_YET) {
+            throw new ArchiveException("the collection has vanished. Check that its share is mounted", true, null);
+        }
+        untilSettled(() -> {
+            CollectionState now = head();
+            return offer(
+                    now,
+                    now.entry().number() > first.entry().number()
+                            ? null
+                            : now.entry().fencing());
+        });
+    }
+
     /** Makes the log anew from the manifests, or for the first time. */
     public void reindex() {
         manifests.forget();

@@ -98,6 +98,35 @@ final class Checkpoints {
         return List.of();
     }
 
+    /** See {@link CollectionLog#sifted}. */
+    @Nullable
+    Entry sifted(Entry entry, long since, UnaryOperator<List<BackupSummary>> sieve) {
+        List<Part> parts = entry.checkpoint();
+        List<BackupSummary> left = List.of();
+        int firstChanged = -1;
+        for (int index = Math.max(0, parts.size() - 1); index >= 0; index--) {
+            List<BackupSummary> offered =
+                    new ArrayList<>(changed(entry, index, parts.isEmpty() ? List.of() : read(parts.get(index))));
+            offered.addAll(left);
+            left = sieve.apply(offered);
+            firstChanged = left.size() < offered.size() ? index : firstChanged;
+            if (index > 0 && parts.get(index).firstAsOf() < since) {
+                break;
+            }
+        }
+        if (firstChanged < 0) {
+            return null;
+        }
+        long cut = firstChanged == 0 ? Long.MIN_VALUE : parts.get(firstChanged).firstAsOf();
+        return entry.relisting(
+                parts.subList(0, firstChanged),
+                Stream.concat(
+                                entry.added().stream().filter(backup -> backup.asOf() < cut),
+                                left.stream().filter(backup -> backup.asOf() >= cut))
+                        .toList(),
+                entry.removed().stream().filter(removal -> removal.asOf() < cut).toList());
+    }
+
     /** Stores the parts that the entry's recent changes touch, and gives the entry with those. */
     Entry write(Entry entry, String requiredFolder) {
         List<Part> before = entry.checkpoint();

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -101,6 +102,14 @@ public final class CollectionLog implements Keyring.EarlierKeys {
     /** The first few of the entry's backups that are later than the time, oldest first. It never parts those of one time. */
     public List<BackupSummary> backupsAfter(Entry entry, long asOf, int count) {
         return checkpoints.backupsAfter(entry, asOf, count);
+    }
+
+    /**
+     * The next entry, which unlists what the sieve leaves out and bars nothing; null if it leaves out none. The sieve is given a few
+     * thousand backups at a time, from the newest back to about {@code since}, each time with all that it has left so far.
+     */
+    public @Nullable Entry sifted(Entry entry, long since, UnaryOperator<List<BackupSummary>> sieve) {
+        return checkpoints.sifted(entry, since, sieve);
     }
 
     /** Whether no later backup has been listed since this one was, so none was deleted. False if the entries left do not tell. */

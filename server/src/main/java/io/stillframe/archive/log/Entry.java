@@ -145,6 +145,11 @@ public record Entry(
         return marking("suspects", ids, pinned);
     }
 
+    /** Changes nothing, but takes the number for which another writer's entry may be on its way. */
+    public Entry fencing() {
+        return marking("fence", suspects, pinned);
+    }
+
     public Entry pinning(String id) {
         return marking("pin " + id, suspects, plus(pinned, List.of(id)));
     }
@@ -173,6 +178,25 @@ public record Entry(
                 parts,
                 List.of(),
                 List.of(),
+                erasing,
+                unread,
+                leaving,
+                suspects,
+                pinned);
+    }
+
+    /** The next entry, with other backups and nothing barred. */
+    Entry relisting(List<Part> parts, List<BackupSummary> plus, List<Removal> minus) {
+        return new Entry(
+                FORMAT,
+                number + 1,
+                "unlist",
+                identity,
+                identityNumber,
+                indexedAt,
+                parts,
+                plus,
+                minus,
                 erasing,
                 unread,
                 leaving,

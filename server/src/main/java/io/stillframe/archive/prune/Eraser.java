@@ -1,16 +1,20 @@
 package io.stillframe.archive.prune;
 
 import io.stillframe.archive.chain.Manifests;
+import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.Destination;
 import io.stillframe.archive.destination.Downloads;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.UnansweredDelete;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.BorrowedId;
 import io.stillframe.archive.format.DataFiles;
+import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.PieceIndex;
 import io.stillframe.archive.format.ReaderHolds;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.Section;
 import io.stillframe.archive.inventory.CatalogNames;
 import io.stillframe.archive.inventory.CollectionState;
@@ -22,6 +26,7 @@ import io.stillframe.archive.inventory.Purpose;
 import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.inventory.Standing;
 import io.stillframe.archive.inventory.View;
+import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.archive.log.Entry;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
@@ -31,6 +36,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -41,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One entry of the log unlists them and bars their ids, then the files go, and a second entry lifts the bar. So nothing
  * is deleted because something looks absent, as a manifest can on NFS, and anybody can finish what another began.
+ * {@link Notices} guard against what the log does not order: a reader's new hold, and a copy that fetches a backup again.
  */
 public record Eraser(Destination destination, Inventory inventory, Manifests manifests, DataFiles files) {
     /** Every entry repeats the ids that are being erased. */
@@ -66,13 +73,23 @@ public record Eraser(Destination destination, Inventory inventory, Manifests man
      * Deletes what is chosen, if all its {@link ReplacingBackups} have been read back, and gives the ids. Otherwise the evidence then
      * wants those. The choice is made anew after every change of the collection.
      */
-    List<String> delete(Scope scope, Evidence evidence, Function<View, Deletion> choice) {
-        return delete(scope, evidence, _ -> {}, choice);
+    List<String> delete(Evidence evidence, Sanction sanction, Function<View, Deletion> choice) {
+        try (Intent intent = new Intent(sanction, notices())) {
+            try {
+                return delete(Scope.ALL, evidence, intent, choice);
+            } catch (RuntimeException failure) {
+                intent.onEnded(failure);
+                throw failure;
+            }
+        }
     }
 
-    /** The same, but {@code announce} is given the ids before they go, and may throw to keep them. */
-    List<String> delete(
-            Scope scope, Evidence evidence, Consumer<List<String>> announce, Function<View, Deletion> choice) {
+    /** The same for rounds whose moments all stay in wider backups, to which a reader turns by itself. */
+    List<String> deleteReplaced(Scope scope, Evidence evidence, Function<View, Deletion> choice) {
+        return delete(scope, evidence, new Intent(Sanction.GIVEN, null), choice);
+    }
+
+    private List<String> delete(Scope scope, Evidence evidence, Intent intent, Function<View, Deletion> choice) {
         Set<String> deleted = new LinkedHashSet<>();
         Set<String> checked = new HashSet<>();
         Set<BackupSummary> withFiles = new HashSet<>();
@@ -115,6 +132,10 @@ public record Eraser(Destination destination, Inventory inventory, Manifests man
             if (!evidence.askFor(heirs.all())) {
                 return List.copyOf(deleted);
             }
+            if (!intent.sanction().isInForce()) {
+                evidence.keepUntilSanctioned();
+                return List.copyOf(deleted);
+            }
             // They may have been read back hours ago.
             List<BackupSummary> unchecked =
                     heirs.all().stream().filter(withFiles::add).toList();
@@ -122,11 +143,18 @@ public record Eraser(Destination destination, Inventory inventory, Manifests man
                 unchecked.forEach(this::requireFilesOf);
                 // A note may be newer than the reading on which the choice rests.
                 requireNoneNoted(unchecked, view.forgettingNotes());
+            }
+            boolean lacksNotice = intent.lacksNotice(batch);
+            if (lacksNotice) {
+                requireMayBar(view.snapshot());
+                intent.giveNotice(batch);
+            }
+            if (lacksNotice || !unchecked.isEmpty()) {
                 continue;
             }
-            announce.accept(batch);
+            intent.announce(batch);
             try {
-                bar(view.snapshot(), batch);
+                bar(view.snapshot(), batch, intent.sanction());
                 batchMax = Math.min(BATCH_MAX, 2 * batchMax);
             } catch (ArchiveException failure) {
                 if (!failure.lacksSpace() || batch.size() == 1) {
@@ -137,8 +165,28 @@ public record Eraser(Destination destination, Inventory inventory, Manifests man
             }
             List<String> barred = eraseIfBarred(batch);
             deleted.addAll(barred);
+            if (barred.size() == batch.size()) {
+                intent.onEnded(null);
+            }
             attempts = barred.isEmpty() ? attempts : 0;
         }
+    }
+
+    /**
+     * Deletes rounds without versions that a longer one has replaced, all at once, since their files' names are known.
+     *
+     * @return the entry that is the newest afterwards, or null if that is not known
+     */
+    public @Nullable Entry eraseEmptyRounds(CollectionState basis, List<Manifest> rounds) {
+        CollectionLog log = inventory.log();
+        List<String> ids = rounds.stream().map(Manifest::id).toList();
+        Entry barred = log.appendUnconfirmed(basis.entry(), basis.entry().deleting(ids, basis.backups()));
+        if (barred == null || log.newestNumber() != barred.number()) {
+            return null;
+        }
+        destination.delete(ids.stream().map(Layout::manifestOf).toList());
+        destination.delete(rounds.stream().map(round -> round.catalog().file()).toList());
+        return log.appendUnconfirmed(barred, barred.erased(ids));
     }
 
     /** Deletes what a complete backup's failed attempts left, and counts it. Without a manifest it deletes nothing. */
@@ -190,23 +238,32 @@ public record Eraser(Destination destination, Inventory inventory, Manifests man
     /** Finishes deletions that were cut short. */
     public void finishDeleting() {
         if (inventory.log().newestNumber() > 0) {
-            erase(inventory.head().entry().erasing());
+            CollectionState head = inventory.head();
+            erase(head, head.entry().erasing());
+            notices()
+                    .sweep(
+                            Notices.Kind.CHOSEN,
+                            () -> inventory.snapshot(Scope.ALL).ids());
         }
     }
 
     /** Gives those of the ids that a deletion has unlisted, and now has finished with. */
     public List<String> eraseIfBarred(Collection<String> ids) {
-        Set<String> erasing = Set.copyOf(inventory.head().entry().erasing());
-        List<String> barred = ids.stream().filter(erasing::contains).toList();
-        erase(barred);
+        CollectionState head = inventory.head();
+        List<String> barred = barredAmong(ids, head);
+        erase(head, barred);
         return barred;
     }
 
+    /** Leaves out the rounds that a copy has unlisted without deleting them. */
     public List<String> unfinished() {
-        Set<String> listed = listedIds();
-        List<String> folders = destination.foldersWithFiles(Layout.DATA, id -> Layout.isId(id) && !listed.contains(id));
+        CollectionState all = inventory.snapshot(Scope.ALL);
+        Set<String> listed = listedIds(all);
+        RestorableTimes wider = new RestorableTimes(isCopy(all) ? all.backups() : List.of());
+        List<String> folders = destination.foldersWithFiles(
+                Layout.DATA, id -> Layout.isId(id) && !listed.contains(id) && !isReplaced(id, wider));
         // One may have been completed meanwhile.
-        Set<String> listedSince = folders.isEmpty() ? listed : listedIds();
+        Set<String> listedSince = folders.isEmpty() ? listed : listedIds(inventory.snapshot(Scope.ALL));
         return folders.stream().filter(id -> !listedSince.contains(id)).toList();
     }
 
@@ -236,8 +293,26 @@ public record Eraser(Destination destination, Inventory inventory, Manifests man
         return faultOfFiles(backup) == null;
     }
 
-    private Set<String> listedIds() {
-        CollectionState all = inventory.snapshot(Scope.ALL);
+    public Notices notices() {
+        return new Notices(destination);
+    }
+
+    private static boolean isReplaced(String id, RestorableTimes among) {
+        RoundId round = RoundId.parse(id);
+        return round != null && !among.replacing(round).isEmpty();
+    }
+
+    private static boolean isCopy(CollectionState state) {
+        Identity identity = state.entry().identity();
+        return identity != null && identity.isCopy();
+    }
+
+    private static List<String> barredAmong(Collection<String> ids, CollectionState state) {
+        Set<String> erasing = Set.copyOf(state.entry().erasing());
+        return ids.stream().filter(erasing::contains).toList();
+    }
+
+    private Set<String> listedIds(CollectionState all) {
         Set<String> ids = all.ids();
         all.entry().unread().stream().filter(this::lacksManifest).forEach(ids::remove);
         return ids;
@@ -270,30 +345,58 @@ public record Eraser(Destination destination, Inventory inventory, Manifests man
                 return !listed;
             }
             pins().requireSpared(all, List.of(id));
-            bar(all, List.of(id));
+            bar(all, List.of(id), Sanction.GIVEN);
         }
     }
 
-    private void bar(CollectionState basis, List<String> ids) {
+    private void requireMayBar(CollectionState basis) {
         basis.requireLog();
         // Or a key that may not delete would hide backups, whose files then stay for ever.
         destination.requireRightToDelete();
+    }
+
+    private void bar(CollectionState basis, List<String> ids, Sanction sanction) {
+        requireMayBar(basis);
         if (basis.entry().erasing().size() >= ERASING_MAX) {
-            erase(basis.entry().erasing());
+            erase(basis, basis.entry().erasing());
         } else {
-            inventory.offer(basis, basis.entry().deleting(ids, basis.backups()));
+            sanction.offer(() -> inventory.offer(basis, basis.entry().deleting(ids, basis.backups())));
+        }
+    }
+
+    /** Elsewhere a barred id is never listed again, so a delete may come however late. In a copy it needs a notice. */
+    private void erase(CollectionState basis, List<String> barred) {
+        if (barred.isEmpty() || !isCopy(basis)) {
+            eraseFiles(barred, destination::delete);
+            return;
+        }
+        destination.requireRightToDelete();
+        Notices.Notice notice = notices().post(Notices.Kind.ERASING, barred);
+        AtomicBoolean unanswered = new AtomicBoolean();
+        try {
+            // Whoever lifts a bar after this reading has the notice in view.
+            eraseFiles(barredAmong(barred, inventory.head()), names -> {
+                try {
+                    destination.deleteWithoutRetry(names);
+                } catch (UnansweredDelete failure) {
+                    unanswered.set(true);
+                    throw failure;
+                }
+            });
+        } finally {
+            notices().takeDown(unanswered.get() ? null : notice);
         }
     }
 
     /** A backup whose files cannot be deleted stays barred, and holds up no other. */
-    private void erase(List<String> barred) {
+    private void eraseFiles(List<String> barred, Consumer<List<String>> deleter) {
         List<String> erased = new ArrayList<>();
         ArchiveException first = null;
         for (String id : barred) {
             // In an outage this fails too, which ends the tries.
             Listing folder = new Listing(destination, Layout.folderOf(id));
             try {
-                deleteFiles(id, folder);
+                deleteFiles(id, folder, deleter);
                 erased.add(id);
             } catch (ArchiveException failure) {
                 first = first == null ? failure : first;
@@ -307,15 +410,15 @@ public record Eraser(Destination destination, Inventory inventory, Manifests man
         }
     }
 
-    private void deleteFiles(String id, Listing folder) {
+    private static void deleteFiles(String id, Listing folder, Consumer<List<String>> deleter) {
         // First, since a reader tells a folded round from a damaged one by that.
-        destination.delete(List.of(Layout.manifestOf(id)));
-        if (folder.deleteRest() == 0) {
+        deleter.accept(List.of(Layout.manifestOf(id)));
+        if (folder.deleteRest(deleter) == 0) {
             // A folder goes only as one of its files is deleted.
-            destination.delete(List.of(Layout.markOf(id)));
+            deleter.accept(List.of(Layout.markOf(id)));
         }
         if (BorrowedId.isBorrowed(id)) {
-            destination.delete(List.of(ReaderHolds.loanSignOf(id)));
+            deleter.accept(List.of(ReaderHolds.loanSignOf(id)));
         }
     }
 

@@ -16,6 +16,8 @@ public final class Evidence {
     private final Set<String> readBack;
     private final Set<String> asked = new LinkedHashSet<>();
 
+    private boolean awaitsSanction;
+
     public Evidence(Collection<String> readBack) {
         this.readBack = Set.copyOf(readBack);
     }
@@ -23,6 +25,15 @@ public final class Evidence {
     /** The ids of the backups for want of which something was not deleted. */
     public List<String> wanted() {
         return asked.stream().filter(id -> !readBack.contains(id)).toList();
+    }
+
+    /** Whether no deletion is left that has a use for it. */
+    public boolean isSpent() {
+        return !awaitsSanction && wanted().isEmpty();
+    }
+
+    void keepUntilSanctioned() {
+        awaitsSanction = true;
     }
 
     /** Whether a deletion has asked for this backup, be it read back or not. */

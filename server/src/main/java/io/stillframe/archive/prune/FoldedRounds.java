@@ -48,7 +48,7 @@ public record FoldedRounds(
                 .filter(RoundId::isRound)
                 .toList();
         Map<String, Boolean> hasFiles = new HashMap<>();
-        return eraser.delete(
+        return eraser.deleteReplaced(
                         Scope.chainsFrom(clusterId, keys.encrypts(), since),
                         evidence,
                         view -> choose(view, stored, hasFiles, clusterId, endedBy, evidence))

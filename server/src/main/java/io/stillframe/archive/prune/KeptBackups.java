@@ -123,7 +123,7 @@ public final class KeptBackups {
         if (needy.borrows()) {
             return Stream.ofNullable(among.lentTo(needy));
         }
-        return Pins.endsOf(needy)
+        return Pins.endsOf(needy, among)
                 .boxed()
                 .flatMap(time -> Stream.ofNullable(among.chainTo(needy.clusterId(), needy.encrypted(), time)));
     }

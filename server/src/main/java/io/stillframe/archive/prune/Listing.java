@@ -4,6 +4,7 @@ import io.stillframe.archive.destination.Destination;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -40,11 +41,15 @@ final class Listing {
 
     /** Deletes the files that were not kept, and counts them. */
     int deleteRest() {
+        return deleteRest(destination::delete);
+    }
+
+    int deleteRest(Consumer<List<String>> deleter) {
         IntStream.range(0, sortedNames.size())
                 .filter(index -> !kept.get(index))
                 .mapToObj(index -> prefix + sortedNames.get(index))
                 .gather(Gatherers.windowFixed(DELETES_PER_CALL))
-                .forEach(destination::delete);
+                .forEach(deleter);
         return sortedNames.size() - kept.cardinality();
     }
 

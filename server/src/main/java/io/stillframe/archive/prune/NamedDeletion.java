@@ -8,7 +8,6 @@ import io.stillframe.archive.format.MergeId;
 import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.archive.inventory.LoanRules;
 import io.stillframe.archive.inventory.Purpose;
-import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.prune.Eraser.Deletion;
 import java.util.HashSet;
@@ -28,7 +27,7 @@ public record NamedDeletion(ReaderHolds holds, Eraser eraser, Set<String> ids, l
         Set<String> unlocked = new HashSet<>();
         Map<String, BackupSummary> newest = new TreeMap<>();
         Set<String> withBackupsLeft = new HashSet<>();
-        List<String> deleted = eraser.delete(Scope.ALL, evidence, view -> {
+        List<String> deleted = eraser.delete(evidence, Sanction.GIVEN, view -> {
             for (BackupSummary backup : view.snapshot().backups()) {
                 newest.merge(backup.clusterId(), backup, LATER);
                 if (!ids.contains(backup.id())) {
@@ -66,9 +65,10 @@ public record NamedDeletion(ReaderHolds holds, Eraser eraser, Set<String> ids, l
         LoanRules.requireSpared(view.snapshot(), ids);
         RestorableTimes after = backed.without(ids).without(view.leaving()).backed();
         List<BackupSummary> backups = before.all();
+        HeldTimes held = new HeldTimes(holds.live(now), view.snapshot().backups());
         backups.reversed().stream()
                 .filter(backup -> ids.contains(backup.id()))
-                .forEach(backup -> requireNotHeld(backup, before));
+                .forEach(backup -> requireNotHeld(backup, held, before));
         for (BackupSummary backup : backups) {
             ChainOutline was = ids.contains(backup.id()) ? null : backed.chainTo(backup);
             if (was == null || was.backups().stream().map(BackupSummary::id).noneMatch(ids::contains)) {
@@ -112,10 +112,9 @@ public record NamedDeletion(ReaderHolds holds, Eraser eraser, Set<String> ids, l
         }
     }
 
-    private void requireNotHeld(BackupSummary backup, RestorableTimes timeline) {
-        holds.oldest(backup.clusterId(), now).ifPresent(hold -> {
-            ChainOutline read = timeline.chainTo(backup.clusterId(), backup.encrypted(), hold.from());
-            if (backup.asOf() >= hold.from() || (read != null && read.backups().contains(backup))) {
+    private static void requireNotHeld(BackupSummary backup, HeldTimes held, RestorableTimes timeline) {
+        held.oldest(backup.clusterId()).ifPresent(hold -> {
+            if (HeldTimes.reaches(hold, backup, timeline)) {
                 throw ArchiveException.refused("backup " + backup.id() + " is held by "
                         + (MergeId.isMerged(hold.reader())
                                 ? "an unfinished merge. Complete that, or give it up with `backup delete --without-manifest --id "

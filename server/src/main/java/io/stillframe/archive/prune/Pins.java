@@ -16,6 +16,7 @@ import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.log.Entry;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -134,15 +135,18 @@ public final class Pins {
         RestorableTimes after = before.without(Set.copyOf(going));
         for (BackupSummary pin : snapshot.backups()) {
             if (pinned.contains(pin.id())
-                    && endsOf(pin).anyMatch(time -> covers(before, pin, time) && !covers(after, pin, time))) {
+                    && endsOf(pin, before).anyMatch(time -> covers(before, pin, time) && !covers(after, pin, time))) {
                 throw refusal(pin.id(), "is pinned, and needs what would go");
             }
         }
     }
 
-    /** While the backup stays and these moments can be restored, so can all of its own. */
-    static LongStream endsOf(BackupSummary backup) {
-        return backup.startsChain() ? LongStream.of(backup.asOf()) : LongStream.of(backup.from(), backup.asOf());
+    /** While the backup stays and these moments can be restored, so can all of its own that can be now. */
+    static LongStream endsOf(BackupSummary backup, RestorableTimes among) {
+        OptionalLong first = backup.startsChain()
+                ? OptionalLong.empty()
+                : among.lineOf(backup).covered().firstFrom(backup.from());
+        return LongStream.concat(first.stream().filter(time -> time < backup.asOf()), LongStream.of(backup.asOf()));
     }
 
     private static boolean covers(RestorableTimes times, BackupSummary pin, long time) {

@@ -8,7 +8,6 @@ import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.archive.inventory.CollectionState;
 import io.stillframe.archive.inventory.MergeProofs;
 import io.stillframe.archive.inventory.Purpose;
-import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.prune.Eraser.Deletion;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,13 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Pruner(
         ReaderHolds holds, Eraser eraser, MergeProofs proofs, BiPredicate<CollectionState, String> mayDelete) {
-    public List<String> prune(Retention retention, Evidence evidence, Consumer<List<String>> announce) {
+    public List<String> prune(Retention retention, Evidence evidence, Sanction sanction) {
         Map<String, Boolean> locked = new HashMap<>();
         Map<String, Boolean> trusted = new HashMap<>();
         return eraser.delete(
-                Scope.ALL,
                 evidence,
-                announce,
+                sanction,
                 view -> choose(
                         view,
                         retention,
@@ -63,8 +60,9 @@ public record Pruner(
             return Deletion.NONE;
         }
         KeptBackups kept = keptIn(view, retention, usable(isTrusted));
+        HeldTimes held = heldIn(view, retention);
         return retention.clusters().stream()
-                .map(clusterId -> chooseOf(clusterId, view, retention, kept, evidence, isLocked, isTrusted))
+                .map(clusterId -> chooseOf(clusterId, view, retention, kept, held, evidence, isLocked, isTrusted))
                 .filter(deletion -> !deletion.ids().isEmpty())
                 .findFirst()
                 .orElse(Deletion.NONE);
@@ -75,13 +73,14 @@ public record Pruner(
             View view,
             Retention retention,
             KeptBackups kept,
+            HeldTimes held,
             Evidence evidence,
             Predicate<String> isLocked,
             Predicate<BackupSummary> isTrusted) {
         Contents contents = view.contents();
         RestorableTimes all = new RestorableTimes(contents.backups());
         List<BackupSummary> ofCluster = all.backupsOf(clusterId);
-        long keepFrom = oldestNeeded(clusterId, ofCluster, retention);
+        long keepFrom = oldestNeeded(held.oldest(clusterId), ofCluster, retention);
         Set<String> leaving = view.leaving();
         List<BackupSummary> aged = fullsThatMayReplace(clusterId, all, retention)
                 .filter(full -> full.asOf() <= keepFrom && !leaving.contains(full.id()))
@@ -140,7 +139,7 @@ public record Pruner(
         };
         // Pruning goes on round a locked backup, so no later full need be as old.
         return newestFullBy(before, ofCluster)
-                .flatMap(base -> delayed(leftBefore.apply(base), base, retention, isUsable))
+                .flatMap(base -> delayed(leftBefore.apply(base), base, view, retention, isUsable))
                 .or(() -> newestFullBy(retention.keepFrom(), ofCluster)
                         .map(leftBefore)
                         .flatMap(this::locked))
@@ -163,8 +162,8 @@ public record Pruner(
                 .findFirst()
                 .map(oldest -> new Surplus(
                         oldest.asOf(),
-                        "they are from before a failover or switchover, and have writes that were dropped then or had a"
-                                + " longer retention. Pin them, or remove them with `backup delete`"));
+                        "they are from before a failover or switchover, and have writes that were dropped then, or had another"
+                                + " schedule or a longer retention. Pin them, or remove them with `backup delete`"));
     }
 
     private static Optional<BackupSummary> newestFullBy(long time, List<BackupSummary> oldestFirst) {
@@ -174,13 +173,17 @@ public record Pruner(
     }
 
     private Optional<Surplus> delayed(
-            List<BackupSummary> left, BackupSummary base, Retention retention, Predicate<BackupSummary> isUsable) {
+            List<BackupSummary> left,
+            BackupSummary base,
+            View view,
+            Retention retention,
+            Predicate<BackupSummary> isUsable) {
         if (left.isEmpty()) {
             return Optional.empty();
         }
         long since = left.getFirst().asOf();
         Optional<ReaderHolds.Hold> hold =
-                holds.oldest(retention.clusterId(), retention.now()).filter(oldest -> oldest.from() < base.asOf());
+                heldIn(view, retention).oldest(retention.clusterId()).filter(oldest -> oldest.from() < base.asOf());
         if (hold.isPresent()) {
             return Optional.of(new Surplus(since, Surplus.heldBy(hold.get())));
         }
@@ -346,10 +349,13 @@ public record Pruner(
         return needed;
     }
 
-    private long oldestNeeded(String clusterId, List<BackupSummary> ofCluster, Retention retention) {
-        long held = holds.oldest(clusterId, retention.now())
-                .map(ReaderHolds.Hold::from)
-                .orElse(Long.MAX_VALUE);
+    private HeldTimes heldIn(View view, Retention retention) {
+        return new HeldTimes(holds.live(retention.now()), view.snapshot().backups());
+    }
+
+    private static long oldestNeeded(
+            Optional<ReaderHolds.Hold> hold, List<BackupSummary> ofCluster, Retention retention) {
+        long held = hold.map(ReaderHolds.Hold::from).orElse(Long.MAX_VALUE);
         return ofCluster.stream()
                 .filter(backup -> retention.inUse().contains(backup.id()))
                 .mapToLong(BackupSummary::asOf)

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which of a cluster's backups must stay, besides the pinned ones.
+ * Which of a cluster's backups must stay, besides the pinned ones. A {@link RetentionRule} makes it.
  *
  * @param keepFrom every restore to this time or later must stay possible
  * @param inUse ids that the cluster's own jobs are reading, in this collection or any other
@@ -45,11 +45,13 @@ public record Retention(
         this(clusterId, keepFrom, inUse, now, null, Tiers.NONE, age -> now - age.toNanos());
     }
 
-    public Retention after(Set<String> formerOwners) {
-        return new Retention(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, formerOwners, spared);
+    /** With what the cluster's jobs need besides. */
+    public Retention withJobs(long neededFrom, Set<String> read, @Nullable String proving) {
+        return new Retention(
+                clusterId, Math.min(keepFrom, neededFrom), read, now, proving, tiers, ago, predecessors, spared);
     }
 
-    public Retention sparing(List<Tenure> tenures) {
+    Retention sparing(List<Tenure> tenures) {
         return new Retention(clusterId, keepFrom, inUse, now, beingProved, tiers, ago, predecessors, tenures);
     }
 

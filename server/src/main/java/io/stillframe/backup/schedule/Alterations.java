@@ -4,7 +4,6 @@ import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.meta.Changes;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 
 /** Carries a running schedule over to other options. Its progress, its hold and its jobs stay, so no moment goes unsaved. */
 record Alterations(
@@ -15,8 +14,7 @@ record Alterations(
         MergingSchedules merging,
         Pruning pruning,
         Lapses lapses) {
-    /** Completes once nothing more will be deleted by the former options. */
-    CompletableFuture<?> apply(Schedule before, Schedule asked) {
+    void apply(Schedule before, Schedule asked) {
         Schedule after = asked;
         Changes changes = term.leader().changes();
         if (!after.hasTimetableOf(before)) {
@@ -42,9 +40,9 @@ record Alterations(
             continuous.restart(after.id());
         }
         store.doubt(after.id());
-        return before.keepNanos() == after.keepNanos() && before.policy().equals(after.policy())
-                ? CompletableFuture.allOf()
-                : pruning.startOver(after);
+        if (before.keepNanos() != after.keepNanos() || !before.policy().equals(after.policy())) {
+            pruning.startOver(after);
+        }
     }
 
     /** For one that took only fulls. It goes on from its newest while that history lasts, and else from a full at once. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.copy.Copier;
 import io.stillframe.archive.copy.CopyRetention;
+import io.stillframe.archive.prune.Steward;
 import io.stillframe.backup.api.CopyOptions;
 import io.stillframe.backup.api.ScheduleCalls.CopyInfo;
 import io.stillframe.backup.jobs.state.Term;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the second collections of the schedules that have one, and says how far behind each is. It stores nothing: the copy itself tells a new coordinator where to go on. */
@@ -32,6 +34,7 @@ final class Copies {
         private long asOf;
         private int lacking;
         private @Nullable String trouble;
+        private @Nullable String whyFilesMayBeLost;
         /** When the copy last had its source's newest moment. */
         private long levelAt;
         /** When it last lacked nothing. */
@@ -57,9 +60,18 @@ final class Copies {
     private final Term term;
     private final ScheduleStore store;
     private final ContinuousSchedules continuous;
+    private final DeletionPermits permits;
+    private final Function<Schedule, Steward> stewards;
     private final Map<Long, Watch> watches = new TreeMap<>();
 
-    Copies(Term term, ScheduleStore store, ContinuousSchedules continuous) {
+    Copies(
+            Term term,
+            ScheduleStore store,
+            ContinuousSchedules continuous,
+            DeletionPermits permits,
+            Function<Schedule, Steward> stewards) {
+        this.permits = permits;
+        this.stewards = stewards;
         this.term = term;
         this.store = store;
         this.continuous = continuous;
@@ -88,7 +100,7 @@ final class Copies {
         store.all().forEach(this::advance);
     }
 
-    /** Completes once the former options can delete no more, unless the copy hangs. */
+    /** Completes once the step under the former options has ended, unless the copy hangs. */
     CompletableFuture<?> startOver(Schedule schedule) {
         Watch watch = watches.get(schedule.id());
         return watch == null
@@ -115,6 +127,9 @@ final class Copies {
         }
         String copy = " its copy at " + watch.uri;
         Duration lag = lagOf(schedule, watch);
+        if (watch.whyFilesMayBeLost != null) {
+            warnings.add(schedule + " may lose backups in" + copy + ": " + watch.whyFilesMayBeLost);
+        }
         if (watch.trouble != null) {
             warnings.add(schedule + " has trouble with" + copy + ": " + watch.trouble);
         } else if (schedule.continuous() && lag.compareTo(CONTINUOUS_LAG_MAX) > 0) {
@@ -138,22 +153,23 @@ final class Copies {
             return;
         }
         Watch watch = watches.computeIfAbsent(schedule.id(), _ -> new Watch(uri, term.time()));
-        CopyOptions options =
-                schedule.paused() ? new CopyOptions(uri, CopyRetention.ALL, asked.bytesPerSecondMax()) : asked;
+
         ScheduledCopy running = watch.running;
-        if (running == null || !running.isFor(schedule.location(), options)) {
+        if (running == null || !running.isFor(schedule.location(), asked)) {
             watch.stop();
-            running = new ScheduledCopy(term, schedule.id(), schedule.location(), options);
+            running = new ScheduledCopy(term, permits, stewards, schedule.location(), asked);
             watch.running = running;
         }
         long now = term.time();
         long lastSuccess = continuous.lastSuccess(schedule);
         watch.levelAt = watch.asOf >= lastSuccess ? now : watch.levelAt;
         running.advance(
+                schedule,
                 lastSuccess,
                 progress -> {
                     watch.asOf = progress.asOf();
                     watch.lacking = progress.lacking();
+                    watch.whyFilesMayBeLost = progress.whyFilesMayBeLost();
                     watch.trouble = progress.problems().stream().findFirst().orElse(null);
                     watch.levelAt = watch.asOf >= lastSuccess ? Math.max(now, watch.levelAt) : watch.levelAt;
                     watch.completeAt = progress.lacking() == 0 ? now : watch.completeAt;

@@ -1,18 +1,18 @@
 package io.stillframe.backup.schedule;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.access.AuditEvent;
-import io.stillframe.access.AuditLog;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.chain.Contents;
-import io.stillframe.archive.destination.ArchiveException;
-import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.ReaderHolds;
 import io.stillframe.archive.prune.Evidence;
+import io.stillframe.archive.prune.Keep;
+import io.stillframe.archive.prune.Past;
 import io.stillframe.archive.prune.Retention;
+import io.stillframe.archive.prune.RetentionRule;
+import io.stillframe.archive.prune.Steward;
 import io.stillframe.archive.prune.Surplus;
-import io.stillframe.archive.prune.Tiers;
 import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.continuous.OpeningIds;
@@ -25,11 +25,7 @@ import io.stillframe.backup.jobs.state.Phase;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.readback.ReadBacks;
 import io.stillframe.backup.work.Trouble;
-import io.stillframe.history.Branches;
-import io.stillframe.meta.RunningTime;
-import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Timestamps;
-import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -42,9 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,14 +48,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pruning {
     private static final String NOT_DELETED = "could not delete old backups: ";
-    private static final int IDS_PER_EVENT = 40;
-    private static final Duration CALL_OFF_WAIT = Duration.ofSeconds(5);
 
     /** Backups are named once they have outlasted {@code --keep} by this and by a quarter. A standby moves its hold each minute. */
     private static final Duration SURPLUS_GRACE = Duration.ofMinutes(2);
-
-    /** One visit to a collection, and the reading back that it asks for. */
-    private record Pass(CompletableFuture<Findings> visit, AtomicBoolean calledOff) {}
 
     /** What a pass found out about the collection. */
     private record Findings(
@@ -79,9 +68,14 @@ final class Pruning {
     private final Map<Long, String> troubles = new HashMap<>();
     private final Map<Long, ReadBacks> readBacks = new TreeMap<>();
     private final Map<Long, Surplus> surpluses = new HashMap<>();
-    private final Map<Long, Pass> running = new HashMap<>();
+    private final Set<Long> running = new HashSet<>();
+    private final DeletionPermits permits;
 
-    Pruning(Term term, JobCoordinator coordinator, ScheduleStore store, Crews crews) {
+    /** Those that a pass has wanted, for the next. */
+    private final Map<Long, DeletionPermit> granted = new HashMap<>();
+
+    Pruning(Term term, JobCoordinator coordinator, ScheduleStore store, Crews crews, DeletionPermits permits) {
+        this.permits = permits;
         this.crews = crews;
         this.term = term;
         this.coordinator = coordinator;
@@ -92,20 +86,22 @@ final class Pruning {
         requested.add(schedule);
     }
 
-    /**
-     * Calls off the pass that is under way, if any, and asks for another. Completes once that pass can delete no more, unless
-     * its destination hangs.
-     */
-    CompletableFuture<?> startOver(Schedule schedule) {
+    /** For a schedule with another retention. */
+    void startOver(Schedule schedule) {
         request(schedule.id());
         surpluses.remove(schedule.id());
-        Pass pass = running.get(schedule.id());
-        if (pass == null) {
-            return CompletableFuture.allOf();
-        }
-        pass.calledOff().set(true);
-        return Futures.withTimeout(term.cluster().loop(), pass.visit().copy(), CALL_OFF_WAIT, "pruning")
-                .handle((_, _) -> true);
+    }
+
+    /** The schedule as the rule of retention needs it. */
+    Steward stewardOf(Schedule schedule) {
+        boolean isNew = Borrowing.birthOf(term)
+                .filter(birth -> schedule.createdAt() >= birth.at())
+                .isPresent();
+        return new Steward(
+                term.cluster().clusterId(),
+                coordinator.configuration(),
+                schedule.location().uri(),
+                isNew);
     }
 
     /** What the last pass could not do, or found damaged. */
@@ -131,13 +127,14 @@ final class Pruning {
                 requireNonNull(readBacks.remove(id)).close();
                 troubles.remove(id);
                 surpluses.remove(id);
+                granted.remove(id);
             }
         }
     }
 
     /** One pass at a time for each schedule, so that a hung destination takes one worker and holds up no other. */
     void runIfDue(Schedule schedule, long drillFrom) {
-        if (running.containsKey(schedule.id())
+        if (running.contains(schedule.id())
                 || coordinator.unfinished().stream().anyMatch(job -> mayNeedAnyBackup(job, schedule))
                 || !requested.remove(schedule.id())) {
             return;
@@ -149,9 +146,7 @@ final class Pruning {
                 : Set.of();
         String clusterId = term.cluster().clusterId();
         long now = term.time();
-        long keepAsked = new Branches(clusterId, term.leader().settings().branches())
-                .skippingRecoveries(
-                        term.runningTime().before(lastSucceededAt(schedule), Duration.ofNanos(schedule.keepNanos())));
+        long succeededAt = lastSucceededAt(schedule);
         long nowForHolds = term.runningTime().forExpiriesWithin(ReaderHolds.LIFETIME);
         // The next rounds, like a slow incremental, must have something to follow.
         long roundsFrom = schedule.continuous() ? store.reachOf(schedule).folded() : now;
@@ -159,33 +154,20 @@ final class Pruning {
                 readBacks.computeIfAbsent(schedule.id(), id -> new ReadBacks(term, crews.of(schedule), id, "pruning"));
         Evidence evidence = reading.evidence();
         String beingProved = store.proofsOf(schedule.id()).beingProved();
-        boolean prunes = schedule.keepNanos() > 0 && !schedule.paused() && !store.isUnconfirmed(schedule.id());
-        // The former owners' backups were made under this schedule's retention, unless it is a later one.
-        boolean inherited = Borrowing.birthOf(term)
-                .filter(birth -> schedule.createdAt() < birth.at())
-                .isPresent();
-        Tiers tiers = schedule.policy().tiers();
-        RunningTime ages = term.runningTime();
-        long neededNanos = schedule.keepNanos() == 0
-                ? 0
-                : Math.max(schedule.keepNanos(), tiers.span().toNanos());
-        AtomicBoolean calledOff = new AtomicBoolean();
+        Keep keep = keepOf(schedule);
+        Steward steward = stewardOf(schedule);
+        DeletionPermit permit = keep.prunes() && permits.mayPrune(schedule) ? permitFor(schedule) : null;
         CompletableFuture<Findings> visit = term.archives().call(schedule.location(), archive -> {
             Optional<Surplus> surplus = Optional.empty();
             DestinationCheck.requireCollection(archive, schedule.location());
-            if (prunes) {
-                long keepFrom = keepFrom(Math.min(keepAsked, Math.min(roundsFrom, drillFrom)), jobs, archive);
-                Retention retention = new Retention(
-                                clusterId, keepFrom, beingRestored(jobs), nowForHolds, beingProved, tiers, ages::ago)
-                        .after(
-                                inherited
-                                        ? archive.deletions()
-                                                .predecessorsOf(clusterId, saved -> keepsAsMuch(schedule, saved))
-                                        : Set.of())
-                        .sparing(archive.deletions().sparedTenuresOf(clusterId, saved -> keepsAsMuch(schedule, saved)));
-                prune(schedule, archive, retention, evidence, calledOff);
+            if (permit != null) {
+                Past past = archive.deletions().pastOf(clusterId, steward.configuration());
+                Retention asked = new RetentionRule(keep, past, steward).inCollection(succeededAt, now);
+                Retention retention = asked.withJobs(
+                        keepFrom(Math.min(roundsFrom, drillFrom), jobs, archive), beingRestored(jobs), beingProved);
+                archive.deletions().prune(retention, evidence, permit);
                 surplus = archive.deletions()
-                        .surplus(retention, keepAsked - Math.max(SURPLUS_GRACE.toNanos(), schedule.keepNanos() / 4));
+                        .surplus(retention, asked.keepFrom() - Math.max(SURPLUS_GRACE.toNanos(), keep.nanos() / 4));
             }
             archive.merges().sweep(nowForHolds);
             if (!abandoned.isEmpty() || !savedLoads.isEmpty()) {
@@ -207,25 +189,26 @@ final class Pruning {
                     archive.ownership().collectionId(),
                     contents.warnings(),
                     schedule.keepNanos() > 0 ? archive.deletions().whyDeletesFreeNothing() : null,
-                    archive.deletions().whyFilesMayBeLost(contents, neededNanos, now),
+                    archive.deletions().whyFilesMayBeLost(contents, keep.neededNanos(), now),
                     surplus);
         });
-        running.put(schedule.id(), new Pass(visit, calledOff));
+        running.add(schedule.id());
         visit.whenComplete((findings, failure) -> {
                     troubles.remove(schedule.id());
                     if (failure == null) {
                         note(schedule.id(), findings);
-                        if (evidence.wanted().isEmpty()) {
+                        if (evidence.isSpent()) {
                             reading.spend();
                         }
-                    } else if (!calledOff.get()) {
+                    } else if (permit == null || !permit.isWithdrawn()) {
                         troubles.put(
                                 schedule.id(), NOT_DELETED + Trouble.of(failure).reason());
                     }
                 })
-                // A pass that refused a damaged full may have asked for a newer one.
                 .handle((_, _) -> evidence)
-                .thenCompose(asked -> reading.supply(schedule.location(), asked))
+                // A pass that refused a damaged full may have asked for a newer one.
+                .thenCompose(asked -> afterUse(schedule, permit)
+                        .thenCombine(reading.supply(schedule.location(), asked), Boolean::logicalOr))
                 .whenComplete((more, failure) -> {
                     running.remove(schedule.id());
                     // A new pass, since other jobs may need the old backups by now.
@@ -235,14 +218,29 @@ final class Pruning {
                 });
     }
 
-    /** Whether it keeps all that a former owner's schedule for the collection kept. Without one, that kept everything. */
-    private static boolean keepsAsMuch(Schedule schedule, Configuration former) {
-        return former.schedules().stream()
-                .map(saved -> Json.MAPPER.convertValue(saved, Schedule.class))
-                .anyMatch(theirs -> theirs.location().isSameCollection(schedule.location())
-                        && theirs.keepNanos() > 0
-                        && schedule.keepNanos() >= theirs.keepNanos()
-                        && schedule.policy().tiers().keepAllThat(theirs.policy().tiers()));
+    private static Keep keepOf(Schedule schedule) {
+        return new Keep(schedule.keepNanos(), schedule.policy().tiers());
+    }
+
+    private DeletionPermit permitFor(Schedule schedule) {
+        DeletionPermit earlier = granted.remove(schedule.id());
+        // It withdraws one that was granted under other options.
+        permits.advance();
+        return earlier != null && !earlier.isWithdrawn()
+                ? earlier
+                : permits.issue(schedule, schedule.location(), Pruning::keepOf, () -> {});
+    }
+
+    private CompletableFuture<Boolean> afterUse(Schedule schedule, @Nullable DeletionPermit permit) {
+        if (permit == null) {
+            return completedFuture(false);
+        }
+        return permits.afterUse(permit).thenApply(inForce -> {
+            if (inForce) {
+                granted.put(schedule.id(), permit);
+            }
+            return inForce;
+        });
     }
 
     /** Ages count from then, or each new coordinator would prune more of a schedule whose runs all fail. */
@@ -251,34 +249,6 @@ final class Pruning {
                 .filter(job -> job.order().schedule() == schedule.id() && job.state() == JobState.COMPLETE)
                 .mapToLong(job -> requireNonNull(job.outcome()).at())
                 .reduce(schedule.lastSuccess(), Math::max);
-    }
-
-    /** Runs on a worker. A pass that fails may have deleted some. */
-    private void prune(
-            Schedule schedule, Archive archive, Retention retention, Evidence evidence, AtomicBoolean calledOff) {
-        AuditLog log = term.cluster().auditLog();
-        try {
-            List<String> ids = archive.deletions().prune(retention, evidence, chosen -> {
-                eventsOf(schedule, chosen).map(log::save).forEach(CompletableFuture::join);
-                if (calledOff.get()) {
-                    throw ArchiveException.refused("the schedule was altered");
-                }
-            });
-            eventsOf(schedule, ids).forEach(start -> log.record(start.ended(null)));
-        } catch (RuntimeException failure) {
-            log.record(eventOf(schedule, List.of()).ended(failure));
-            throw failure;
-        }
-    }
-
-    private Stream<AuditEvent> eventsOf(Schedule schedule, List<String> ids) {
-        return ids.stream().gather(Gatherers.windowFixed(IDS_PER_EVENT)).map(some -> eventOf(schedule, some));
-    }
-
-    private AuditEvent eventOf(Schedule schedule, List<String> ids) {
-        String node = "node " + term.cluster().nodeId();
-        return AuditEvent.deletion(
-                "schedule:" + schedule.id(), node, schedule.location().uri(), ids);
     }
 
     private void note(long id, Findings findings) {

@@ -47,6 +47,7 @@ final class ScheduleDesk {
     private final ScheduleView view;
     private final Alterations alterations;
     private final Copies copies;
+    private final DeletionPermits permits;
     private final BorrowedFulls borrowed;
     private final BooleanSupplier isStandby;
 
@@ -56,8 +57,10 @@ final class ScheduleDesk {
             ScheduleView view,
             Alterations alterations,
             Copies copies,
+            DeletionPermits permits,
             BorrowedFulls borrowed,
             BooleanSupplier isStandby) {
+        this.permits = permits;
         this.isStandby = isStandby;
         this.copies = copies;
         this.borrowed = borrowed;
@@ -152,13 +155,15 @@ final class ScheduleDesk {
                 .thenCompose(_ -> {
                     Schedule before = find(call.schedule());
                     Schedule after = altered(before, call);
-                    return alterations.apply(
+                    alterations.apply(
                             before,
                             keyMoves ? after.withLocation(after.location().withKeyFile(keyFile)) : after);
+                    return CompletableFuture.allOf(
+                            permits.outlived(call.schedule()),
+                            call.changes().at("/policy/copy").isObject()
+                                    ? copies.startOver(schedule)
+                                    : completedFuture(true));
                 })
-                .thenCompose(_ -> call.changes().at("/policy/copy").isObject()
-                        ? copies.startOver(schedule).thenApply(_ -> true)
-                        : completedFuture(true))
                 .thenApply(_ -> view.describe(find(call.schedule())));
     }
 
@@ -272,12 +277,13 @@ final class ScheduleDesk {
                     .discardSoon();
         }
         store.delete(id);
-        return completedFuture(new Call.Ok());
+        return permits.outlived(id).thenApply(_ -> new Call.Ok());
     }
 
     private CompletableFuture<ScheduleInfo> pause(Schedule schedule) {
         term.leader().requireNoSwitchover();
-        return saved(schedule.withPaused(true));
+        store.save(schedule.withPaused(true));
+        return permits.outlived(schedule.id()).thenApply(_ -> view.describe(find(schedule.id())));
     }
 
     /** A run that fell due during the pause is made at once. */
@@ -425,11 +431,6 @@ final class ScheduleDesk {
                     Trouble trouble = Trouble.of(failure);
                     throw new StillframeException(trouble.fatal() ? ErrorCode.ERR : onOutage, trouble.reason());
                 });
-    }
-
-    private CompletableFuture<ScheduleInfo> saved(Schedule schedule) {
-        store.save(schedule);
-        return completedFuture(view.describe(schedule));
     }
 
     /** Refuses a change that would be lost. */

@@ -1,12 +1,13 @@
 package io.stillframe.backup.schedule;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.access.AuditEvent;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.copy.Copier;
 import io.stillframe.archive.copy.Copier.Delegation;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.prune.Steward;
 import io.stillframe.backup.api.CopyOptions;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.tasks.Crew;
@@ -23,7 +24,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one schedule's {@link Copier}, a step at a time, and has all nodes do its delegations. Whatever may wait for the copy
@@ -35,8 +37,6 @@ final class ScheduledCopy implements AutoCloseable {
     /** The most that the coordinator itself copies, which takes about a third of a core. */
     private static final long OWN_BYTES_PER_SECOND = 64 << 20;
 
-    private static final int IDS_PER_EVENT = 40;
-
     /** For pins and backups by hand. The schedule's own are copied at once. */
     private static final Duration LOOK_EVERY = Duration.ofSeconds(20);
 
@@ -44,14 +44,15 @@ final class ScheduledCopy implements AutoCloseable {
     private static final Duration SILENCE_MAX = Duration.ofSeconds(30);
 
     private final Term term;
-    private final long schedule;
+    private final DeletionPermits permits;
+    private final Function<Schedule, Steward> stewards;
     private final Location source;
     private final Location copy;
     private final CopyOptions options;
     private final CompletableFuture<Archive> openSource;
     private final CompletableFuture<Archive> openCopy;
     private final CompletableFuture<Copier> copier;
-    private final AtomicBoolean closed = new AtomicBoolean();
+
     private final Map<Spread, CompletableFuture<Void>> delegations = new LinkedHashMap<>();
     /** For the next step to tell the copier, which only a worker may touch. */
     private final List<Consumer<Copier>> news = new ArrayList<>();
@@ -61,10 +62,20 @@ final class ScheduledCopy implements AutoCloseable {
     private long restsUntilNanos;
     private long knownSuccess = -1;
     private boolean more;
+    private boolean closed;
 
-    ScheduledCopy(Term term, long schedule, Location source, CopyOptions options) {
+    /** That of the step under way, or one that the last step has wanted. */
+    private @Nullable DeletionPermit permit;
+
+    ScheduledCopy(
+            Term term,
+            DeletionPermits permits,
+            Function<Schedule, Steward> stewards,
+            Location source,
+            CopyOptions options) {
         this.term = term;
-        this.schedule = schedule;
+        this.permits = permits;
+        this.stewards = stewards;
         this.source = source;
         this.options = options;
         copy = Location.parse(requireNonNull(options.uri()), source.keyFile());
@@ -83,7 +94,8 @@ final class ScheduledCopy implements AutoCloseable {
     }
 
     /** Starts a step if one is due, which ends with a call of one of the listeners. */
-    void advance(long lastSuccess, Consumer<Copier.Progress> onProgress, Consumer<String> onTrouble) {
+    void advance(
+            Schedule schedule, long lastSuccess, Consumer<Copier.Progress> onProgress, Consumer<String> onTrouble) {
         long now = nanoTime();
         if (!step.isDone()) {
             if (now - steppedAtNanos > SILENCE_MAX.toNanos()) {
@@ -98,8 +110,8 @@ final class ScheduledCopy implements AutoCloseable {
         }
         knownSuccess = lastSuccess;
         steppedAtNanos = now;
-        step = runStep().whenComplete((progress, failure) -> {
-            if (closed.get()) {
+        step = runStep(schedule).whenComplete((progress, failure) -> {
+            if (closed) {
                 return;
             }
             more = failure != null || progress.more() || !progress.problems().isEmpty();
@@ -124,7 +136,10 @@ final class ScheduledCopy implements AutoCloseable {
     /** No deletion begins after this. */
     @Override
     public void close() {
-        closed.set(true);
+        closed = true;
+        if (permit != null) {
+            permit.withdraw();
+        }
         List.copyOf(delegations.values()).forEach(delegation -> delegation.cancel(false));
         step.whenComplete((_, _) -> {
             term.archives().close(source, openSource);
@@ -132,41 +147,44 @@ final class ScheduledCopy implements AutoCloseable {
         });
     }
 
-    private CompletableFuture<Copier.Progress> runStep() {
+    private CompletableFuture<Copier.Progress> runStep(Schedule schedule) {
         List<Consumer<Copier>> told = List.copyOf(news);
         news.clear();
         AtomicBoolean heard = new AtomicBoolean();
-        var ages = term.runningTime();
-        String clusterId = term.cluster().clusterId();
-        String node = "node " + term.cluster().nodeId();
-        return copier.thenCompose(ready -> term.archives().blocking(copy).call(() -> {
+        long now = term.time();
+        Steward steward = stewards.apply(schedule);
+        DeletionPermit used = permitFor(schedule);
+        permit = used;
+        CompletableFuture<Copier.Progress> done =
+                copier.thenCompose(ready -> term.archives().blocking(copy).call(() -> {
                     heard.set(true);
                     told.forEach(item -> item.accept(ready));
-                    List<AuditEvent> deletions = new ArrayList<>();
-                    Copier.Progress progress = ready.step(Math.min(ownRate(), STEP_BYTES_MAX), ages::ago, ids -> {
-                        requireMayPrune(clusterId);
-                        for (List<String> some : ids.stream()
-                                .gather(Gatherers.windowFixed(IDS_PER_EVENT))
-                                .toList()) {
-                            deletions.add(AuditEvent.deletion("schedule:" + schedule, node, copy.uri(), some));
-                            term.cluster().auditLog().save(deletions.getLast()).join();
-                        }
-                    });
-                    if (progress.problems().isEmpty()) {
-                        deletions.forEach(start -> term.cluster().auditLog().record(start.ended(null)));
+                    return ready.step(Math.min(ownRate(), STEP_BYTES_MAX), now, steward, used);
+                }));
+        return done.handle((_, _) -> news.addAll(heard.get() ? List.of() : told))
+                .thenCompose(_ -> used == null ? completedFuture(false) : permits.afterUse(used))
+                .thenCompose(inForce -> {
+                    if (inForce) {
+                        news.add(Copier::pruneSoon);
                     }
-                    return progress;
-                }))
-                .whenComplete((_, _) -> news.addAll(heard.get() ? List.of() : told));
+                    return done;
+                });
+    }
+
+    private @Nullable DeletionPermit permitFor(Schedule schedule) {
+        if (!options.retention().keep().prunes() || !permits.mayPrune(schedule)) {
+            return null;
+        }
+        String clusterId = term.cluster().clusterId();
+        return permit != null && !permit.isWithdrawn()
+                ? permit
+                : permits.issue(schedule, copy, now -> now.policy().copy(), () -> requireOwner(clusterId));
     }
 
     /** Runs on a worker. A cluster that has been replaced must not apply a retention that may be out of date. */
-    private void requireMayPrune(String clusterId) {
+    private void requireOwner(String clusterId) {
         if (openSource.resultNow().ownership().successorOf(clusterId).isPresent()) {
             throw ArchiveException.refused("another cluster has taken the schedule's collection over");
-        }
-        if (closed.get()) {
-            throw ArchiveException.refused("the schedule was altered");
         }
     }
 

@@ -37,6 +37,7 @@ public final class Scheduler {
     private final MetaLeader leader;
     private final JobCoordinator coordinator;
     private final ScheduleStore store;
+    private final DeletionPermits permits;
     private final Pruning pruning;
     private final ContinuousSchedules continuous;
     private final HeldHistory held;
@@ -57,7 +58,8 @@ public final class Scheduler {
         this.held = new HeldHistory(term, coordinator.times(), store, continuous);
         this.borrowed = new BorrowedFulls(term, coordinator, store);
         this.surveys = new Surveys(term, coordinator, store, held, continuous, borrowed);
-        this.pruning = new Pruning(term, coordinator, store, crews);
+        this.permits = new DeletionPermits(term, store);
+        this.pruning = new Pruning(term, coordinator, store, crews, permits);
         this.merging = new MergingSchedules(term, coordinator, store, crews, merger, pruning, continuous);
         this.drills = new ScheduledDrills(term, coordinator, store, crews, continuous);
     }
@@ -70,7 +72,7 @@ public final class Scheduler {
         JobCoordinator coordinator = JobCoordinator.start(term, store, merger);
         Scheduler scheduler = new Scheduler(term, coordinator, store, crews, merger);
         Lapses lapses = new Lapses(term, coordinator, store, scheduler.continuous);
-        Copies copies = new Copies(term, store, scheduler.continuous);
+        Copies copies = new Copies(term, store, scheduler.continuous, scheduler.permits, scheduler.pruning::stewardOf);
         ScheduleView view = new ScheduleView(
                 lapses,
                 copies,
@@ -93,6 +95,7 @@ public final class Scheduler {
         term.repeatWithTime(TICK, scheduler.pruning::forgetDropped);
         term.repeatWithTime(ROUND_TICK, scheduler.continuous::advance);
         term.repeatWithTime(ROUND_TICK, copies::advance);
+        term.leader().repeat(ROUND_TICK, scheduler.permits::advance);
         term.repeatWithTime(
                 ROUND_TICK,
                 () -> crews.advance(id -> scheduler.merging.jobOf(id).isPresent()));
@@ -104,7 +107,15 @@ public final class Scheduler {
         term.leader().addWarnings(view::warnings);
         Alterations alterations = new Alterations(
                 term, store, scheduler.held, scheduler.continuous, scheduler.merging, scheduler.pruning, lapses);
-        new ScheduleDesk(term, store, view, alterations, copies, scheduler.borrowed, coordinator.relays()::isFollowing)
+        new ScheduleDesk(
+                        term,
+                        store,
+                        view,
+                        alterations,
+                        copies,
+                        scheduler.permits,
+                        scheduler.borrowed,
+                        coordinator.relays()::isFollowing)
                 .open();
         SwitchoverService.lead(term, coordinator, store);
         Succession.start(term, scheduler::collectionsInUse);

@@ -1,6 +1,7 @@
 package io.stillframe.archive.destination;
 
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -33,6 +34,8 @@ public final class MemoryDestination implements Destination {
     private final Set<String> locked = ConcurrentHashMap.newKeySet();
     private volatile Fault before = Fault.NONE;
     private volatile Fault after = Fault.NONE;
+    private volatile boolean deletesForbidden;
+    private volatile @Nullable String harmfulRule;
 
     public MemoryDestination() {
         this(new ConcurrentSkipListMap<>());
@@ -76,6 +79,27 @@ public final class MemoryDestination implements Destination {
     @Override
     public @Nullable String whyLocked(String name) {
         return locked.contains(name) ? "it is under a legal hold" : null;
+    }
+
+    /** As with a key that may not delete. */
+    public void forbidDeletes() {
+        deletesForbidden = true;
+    }
+
+    @Override
+    public void requireRightToDelete() {
+        if (deletesForbidden) {
+            throw new SetupException("access denied", null);
+        }
+    }
+
+    public void haveHarmfulRule(String description) {
+        harmfulRule = description;
+    }
+
+    @Override
+    public @Nullable String whyFilesMayBeLost(Duration neededFor) {
+        return harmfulRule;
     }
 
     /** The files themselves, to look at or to damage. */
@@ -135,6 +159,7 @@ public final class MemoryDestination implements Destination {
 
     @Override
     public void delete(List<String> names) {
+        requireRightToDelete();
         for (String name : names) {
             call(Operation.DELETE, name, () -> files.remove(name) != null);
         }

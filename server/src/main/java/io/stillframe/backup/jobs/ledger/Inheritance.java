@@ -1,6 +1,7 @@
 package io.stillframe.backup.jobs.ledger;
 
 import io.stillframe.archive.format.Configuration;
+import io.stillframe.archive.format.Window;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.jobs.state.Following;
 import io.stillframe.backup.jobs.state.Job;
@@ -53,6 +54,7 @@ public final class Inheritance {
     private final Cluster cluster;
     private final JobStore store;
     private final Ledger ledger;
+    private final Term term;
     private final MetaLeader leader;
     private final SavedSchedules schedules;
     private final StandbyUsers users;
@@ -64,6 +66,7 @@ public final class Inheritance {
         this.cluster = term.cluster();
         this.store = store;
         this.ledger = ledger;
+        this.term = term;
         this.leader = term.leader();
         this.schedules = schedules;
         this.users = new StandbyUsers(leader);
@@ -88,7 +91,10 @@ public final class Inheritance {
         return new Configuration(leader.settings().changed(), schedules.saved(), leader.unsettledPeriods())
                 .withLost(ledger.endedWindows())
                 .withBranches(ledger.forks().saved())
-                .withUsers(users.names());
+                .withUsers(users.names())
+                .withOutages(term.runningTime().gaps().stream()
+                        .map(gap -> new Window(gap.from(), gap.to()))
+                        .toList());
     }
 
     /** For a restore that has passed its checks. Unless the cluster will open with it, nothing happens. */

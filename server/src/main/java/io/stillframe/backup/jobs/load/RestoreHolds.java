@@ -63,13 +63,22 @@ final class RestoreHolds {
         term.leader().addWarnings(this::warnings);
     }
 
-    /** Holds the chain while its job prepares. Completes once that is written, or has failed, or takes long. */
+    /** Holds the chain while its job prepares. Completes once no deletion can take it, or that has failed, or takes long. */
     CompletableFuture<Void> begin(Job job, Chain chain) {
         long from = Math.min(chain.asOf(), chain.backups().getFirst().asOf());
         Choice choice = new Choice(job, chain.backups().getFirst().clusterId(), from);
         choices.put(job.id(), choice);
         Attempt last = attempts.get(job.id());
-        CompletableFuture<Void> written = last == null || last.done().isDone() ? holdBriefly(choice) : last.done();
+        CompletableFuture<?> earlier =
+                last == null ? CompletableFuture.allOf() : last.done().handle((_, _) -> true);
+        CompletableFuture<Void> written = earlier.thenCompose(_ -> {
+            long now = term.time();
+            return ask(job, archive -> {
+                archive.holdFor(job.name(), choice.source(), from, now, FIRST_LIFETIME);
+                archive.confirmHold(chain);
+            });
+        });
+        attempts.put(job.id(), new Attempt(nowNanos(), false, written));
         if (job.order().mode() == RestoreMode.ONLINE) {
             return Futures.withTimeout(term.cluster().loop(), written.copy(), NEEDED_WAIT, "a hold")
                     .exceptionally(failure -> {
@@ -101,13 +110,12 @@ final class RestoreHolds {
         }
     }
 
-    private CompletableFuture<Void> holdBriefly(Choice choice) {
+    private void holdBriefly(Choice choice) {
         Job job = choice.job();
         long now = term.time();
         CompletableFuture<Void> done =
                 ask(job, archive -> archive.holdFor(job.name(), choice.source(), choice.from(), now, FIRST_LIFETIME));
         attempts.put(job.id(), new Attempt(nowNanos(), false, done));
-        return done;
     }
 
     /** One call at a time for each job, so that no renewal comes after the release. */

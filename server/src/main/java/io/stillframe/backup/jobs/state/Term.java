@@ -25,6 +25,7 @@ import java.util.random.RandomGenerator;
  * @param sender routes a request to its range's leader
  * @param clock cluster time on this node: good for timetables, but not known to be after every write
  * @param clockIsSet until then the clock may lag by a whole outage, so that whatever it dated would soon look as old
+ * @param steadyNanos for leases, since it counts through a suspension. Any thread may read it
  */
 public record Term(
         Cluster cluster,
@@ -33,6 +34,7 @@ public record Term(
         Function<Request, CompletableFuture<Response>> sender,
         LongSupplier clock,
         BooleanSupplier clockIsSet,
+        LongSupplier steadyNanos,
         RandomGenerator random) {
 
     public long time() {
