@@ -187,7 +187,9 @@ public final class ClusterFence {
             return isErasedBy(restore) ? settling.copy() : CompletableFuture.allOf();
         }
         String source = Objects.requireNonNull(restore.sourceCluster());
-        return close(source, "the switchover from cluster " + source + " has been given up");
+        role().require(Change.CLOSE);
+        Closed closed = new Closed(source, "the switchover from cluster " + source + " has been given up", null);
+        return change(false, null, closed, term.leader().changes());
     }
 
     /** Behind the gate a cluster stays shut anyway. */
