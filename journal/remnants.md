@@ -58,7 +58,14 @@ No request's path changes. A copy over a stale replica that has an unapplied tai
 of the heap; what is cut lies inside the repair's window. A remnant takes its disk space until the next check against the directory, about a second, unless its keys
 are in doubt or on their way here.
 
-## What is left
+## The copy's own span
 
-A copy erases its own span when it begins. If the sender and every other holder are then lost before it ends, the older state is gone too. Keeping it needs
-room for both, and a store that can hold two versions of one span.
+A copy erased its own span as it began, [which could lose the last keys](bugs/copy-erases-the-last-replica.md). We had thought that keeping them needs a store with two versions of one span. It needs only files that the store does not list yet.
+
+| Option | Verdict |
+|---|---|
+| Make the old replica a remnant beneath the hollow one | Not built. Two states would claim one key, and 0.8.0 would erase the remnant's rows with the hollow replica and keep its claim |
+| Keep the copy's rows in memory | Not built. Eight copies can have 32 MiB of rows, and a small node has 5 MiB for them. The metadata group has only rows |
+| **Leave the old replica running, stage the parts as files, and judge the offer again after the last** | Chosen. To Raft the copy arrives in an instant, and no format or message changes |
+
+The store cannot clear a span and stack files on it in one commit, so the swap takes several, without any word from the sender. A node that crashes between them is hollow.

@@ -59,7 +59,9 @@ class CommitProofTest {
         cluster.run(100);
         // While node 2 is in reach, node 1 would wait to compare its state with it.
         cluster.separate(1, 2);
+        // Beside any older keys, the copy would only be staged.
         cluster.node(3).ranges.discardData(RANGE);
+        cluster.node(3).ranges.discardData(RANGE + 1);
         cluster.await("the copy to begin", () -> generationOn(3) == generationOn(1));
         assertThat(generationOn(2)).isLessThan(generationOn(3));
 

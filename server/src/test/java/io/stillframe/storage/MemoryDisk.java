@@ -13,13 +13,19 @@ public final class MemoryDisk {
     /** Small, so that short tests too evict from the caches, fill tables and merge runs. */
     private static final StoreSizes SIZES = new StoreSizes(16 << 10, 16 << 10, 32 << 10, 16 << 10, 256, 3);
 
+    private StoreSizes usualSizes = SIZES;
     private MemoryFolder folder = new MemoryFolder();
 
     private MemoryEngine engine = new MemoryEngine(MemoryEngine.State.EMPTY);
 
     /** Opens a store on all that the last one stored. That one can no longer change the disk. */
     public Store open(Environment environment, Loop timers) {
-        return open(environment, timers, SIZES);
+        return open(environment, timers, usualSizes);
+    }
+
+    /** From the next opening on, so that copies send many rows as they are. */
+    public void useLargeSegments() {
+        usualSizes = new StoreSizes(16 << 10, 16 << 10, 32 << 10, 16 << 20, 256, 3);
     }
 
     Store open(Environment environment, Loop timers, StoreSizes sizes) {

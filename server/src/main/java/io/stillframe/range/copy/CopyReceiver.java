@@ -1,5 +1,9 @@
 package io.stillframe.range.copy;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
@@ -54,6 +58,9 @@ import org.slf4j.LoggerFactory;
  * log, so it still votes, but it serves and exports nothing. Files go into the store one by one, and rows as small
  * ordinary batches.
  *
+ * <p>Older keys in its way may yet turn out to be the last ones. So they stay as they are, and the parts are {@linkplain StagedParts staged}
+ * until the last has come. Only a disk that has no room for both gives them up first. See {@code journal/remnants.md}.
+ *
  * <p>A copy never takes a replica back: not to an earlier generation, and not behind entries that its log has dropped.
  * A refusal therefore says what is newer, or a leader that needs this node to commit would offer the same state
  * for ever. See {@code journal/copying-files.md}.
@@ -72,9 +79,20 @@ public final class CopyReceiver {
         final int sender;
         final CopyOffer offer;
         final RangeState state;
-        final Replica replica;
-        final RangeState hollow;
+        final StagedParts staged;
         final Reservation memory;
+
+        /** Null while the parts are staged. */
+        @Nullable
+        Replica replica;
+
+        @Nullable
+        RangeState hollow;
+
+        /** The last part of a staged copy, until the older keys have made way. */
+        @Nullable
+        CopyPart waiting;
+
         ByteWriter receipts = new ByteWriter(0);
 
         @Nullable
@@ -90,17 +108,24 @@ public final class CopyReceiver {
 
         boolean withdrawn;
 
-        Copy(int sender, CopyOffer offer, RangeState state, Replica replica, Reservation memory) {
+        Copy(int sender, CopyOffer offer, RangeState state, StagedParts staged, Reservation memory) {
             this.memory = memory;
             this.sender = sender;
             this.offer = offer;
             this.state = state;
-            this.replica = replica;
-            this.hollow = replica.state();
+            this.staged = staged;
+        }
+
+        RangeDescriptor range() {
+            return state.shape().descriptor();
+        }
+
+        boolean isStaged() {
+            return replica == null;
         }
 
         boolean isCurrent() {
-            return !replica.isGone() && replica.state() == hollow;
+            return replica == null || (!replica.isGone() && replica.state() == hollow);
         }
     }
 
@@ -122,6 +147,10 @@ public final class CopyReceiver {
     private final Remnants remnants;
     private final MemoryBudget budget;
     private final Map<Long, Copy> copies = new LinkedHashMap<>();
+
+    /** The ranges whose staged parts have filled the disk. */
+    private final Set<Long> roomless = new HashSet<>();
+
     private volatile long sendersBytesPerSecond = ByteRate.UNLIMITED;
 
     public CopyReceiver(
@@ -174,8 +203,7 @@ public final class CopyReceiver {
             verdict = isStillMakingWayFor(from, state) ? Verdict.REFUSED : judge(state, tombstone);
             Reservation memory = verdict == Verdict.SEND_NEXT ? budget.tryReserve(COPY_BYTES) : null;
             if (memory != null) {
-                tombstone.restoreVoteTo(wal.log(offer.rangeId()));
-                begin(from, offer, state, memory);
+                begin(from, offer, state, memory, tombstone);
             } else if (verdict != Verdict.UP_TO_DATE) {
                 verdict = Verdict.REFUSED;
                 tellWhatIsNewer(from, state.shape().descriptor());
@@ -228,16 +256,34 @@ public final class CopyReceiver {
             // The leader will probe again, and send its log if that reaches back far enough.
             return Verdict.REFUSED;
         }
-        if (!range.hasMember(node.id()) || range.generation() <= tombstone.generation() || !outdatesRemnants(range)) {
+        if (isOutdated(range, tombstone) || !areRemnantsQuiet(range)) {
             return Verdict.REFUSED;
         }
         if (!hasRoomFor(range)) {
             starveRemnants(range);
             return Verdict.REFUSED;
         }
-        boolean acceptable = (existing == null ? vouching.mayTakeNewReplicas() : mayReplace(existing, offered))
-                && copies.values().stream().filter(copy -> !copy.hasAllParts).count() < node.valueOf(RECEIVING_MAX);
-        return acceptable && makeWayFor(range) ? Verdict.SEND_NEXT : Verdict.REFUSED;
+        boolean acceptable =
+                copies.values().stream().filter(copy -> !copy.hasAllParts).count() < node.valueOf(RECEIVING_MAX)
+                        && mayTakeThePlace(offered);
+        return acceptable && (needsStaging(range) || sparesKeysBeyond(range)) ? Verdict.SEND_NEXT : Verdict.REFUSED;
+    }
+
+    private boolean isOutdated(RangeDescriptor range, Tombstone tombstone) {
+        return !range.hasMember(node.id())
+                || range.generation() <= tombstone.generation()
+                || remnants.table.overlapping(range).stream()
+                        .anyMatch(remnant -> remnant.shape().generation() >= range.generation());
+    }
+
+    private boolean needsStaging(RangeDescriptor range) {
+        return !roomless.contains(range.id())
+                && Stream.concat(
+                                Stream.ofNullable(replicas.get(range.id())),
+                                Stream.concat(
+                                        replicas.overlapping(range).stream(),
+                                        remnants.table.overlapping(range).stream()))
+                        .anyMatch(Replica::hasData);
     }
 
     /** Remnants give way like starved replicas, since the copy may have room only in their place. */
@@ -250,9 +296,8 @@ public final class CopyReceiver {
         });
     }
 
-    private boolean outdatesRemnants(RangeDescriptor range) {
-        return remnants.table.overlapping(range).stream()
-                .allMatch(remnant -> remnant.isQuiet() && remnant.shape().generation() < range.generation());
+    private boolean areRemnantsQuiet(RangeDescriptor range) {
+        return remnants.table.overlapping(range).stream().allMatch(Replica::isQuiet);
     }
 
     private boolean hasRoomFor(RangeDescriptor range) {
@@ -297,11 +342,13 @@ public final class CopyReceiver {
                 && offered.applied().index() >= Math.max(existing.releasedIndex(), existing.log.baseIndex());
     }
 
-    /**
-     * Whether the copy replaces all that it would erase. Every other replica in the way must have been merged away, and not be
-     * needed here for that merge. Keys beyond the copy first become a remnant, and the leader then offers again.
-     */
-    private boolean makeWayFor(RangeDescriptor range) {
+    /** Every other replica in the way must have been merged away, and not be needed here for that merge. */
+    private boolean mayTakeThePlace(RangeState offered) {
+        RangeDescriptor range = offered.shape().descriptor();
+        Replica existing = replicas.get(range.id());
+        if (!(existing == null ? vouching.mayTakeNewReplicas() : mayReplace(existing, offered))) {
+            return false;
+        }
         boolean clear = true;
         for (Replica other : replicas.overlapping(range)) {
             boolean awaited = lifecycle.isAwaitedByLeft(other)
@@ -312,13 +359,16 @@ public final class CopyReceiver {
                 clear = false;
             }
         }
-        Replica last = clear
-                ? replicas.overlapping(range.span()).stream()
-                        .reduce((_, next) -> next)
-                        .orElse(null)
-                : null;
+        return clear;
+    }
+
+    /** Whether the copy replaces all that it would erase. If not, the keys beyond it become a remnant, for the next try. */
+    private boolean sparesKeysBeyond(RangeDescriptor range) {
+        Replica last = replicas.overlapping(range.span()).stream()
+                .reduce((_, next) -> next)
+                .orElse(null);
         if (last == null || !range.holdsKeys() || !Remnants.wouldSpare(last, range.span())) {
-            return clear;
+            return true;
         }
         if (last.id == range.id()) {
             lifecycle.discard(last, range);
@@ -328,19 +378,72 @@ public final class CopyReceiver {
         return false;
     }
 
-    private void begin(int from, CopyOffer offer, RangeState state, Reservation memory) {
+    private void begin(int from, CopyOffer offer, RangeState state, Reservation memory, Tombstone tombstone) {
         RangeDescriptor range = state.shape().descriptor();
-        for (Replica other : replicas.overlapping(range)) {
-            lifecycle.destroy(other, Tombstone.MERGED_AWAY);
+        StagedParts staged = new StagedParts(node, store, writer, background, range, offer.gcThreshold());
+        Copy copy = new Copy(from, offer, state, staged, memory);
+        if (!needsStaging(range)) {
+            takeThePlace(copy, tombstone);
         }
-        Copy copy = new Copy(from, offer, state, lifecycle.hollow(range), memory);
         copy.heardNanos = node.loop().nanoTime();
         copies.put(range.id(), copy);
     }
 
+    private void takeThePlace(Copy copy, Tombstone tombstone) {
+        RangeDescriptor range = copy.range();
+        tombstone.restoreVoteTo(wal.log(range.id()));
+        for (Replica other : replicas.overlapping(range)) {
+            lifecycle.destroy(other, Tombstone.MERGED_AWAY);
+        }
+        copy.replica = lifecycle.hollow(range);
+        copy.hollow = copy.replica.state();
+        roomless.remove(range.id());
+    }
+
+    /** It needs nothing more of its sender, and is tried again at each tick. */
+    private void finishStaged(Copy copy) {
+        long rangeId = copy.offer.rangeId();
+        if (replicas.get(rangeId) == null) {
+            lifecycle.tombstones.find(rangeId, tombstone -> finishStaged(copy, tombstone));
+        } else {
+            finishStaged(copy, Tombstone.NONE);
+        }
+    }
+
+    /** The older replicas have gone on since the offer, so all is judged again. */
+    private void finishStaged(Copy copy, Tombstone tombstone) {
+        CopyPart last = copy.waiting;
+        if (last == null) {
+            return;
+        }
+        RangeDescriptor range = copy.range();
+        Replica existing = replicas.get(range.id());
+        if (existing != null && canReach(existing, copy.state.applied())) {
+            end(copy, Verdict.UP_TO_DATE);
+        } else if (isOutdated(range, tombstone)
+                || (existing != null && !isNoStepBack(existing, copy.state))
+                || replicas.overlapping(range).stream().anyMatch(other -> !lifecycle.hasTakenIn(range, other))) {
+            end(copy, Verdict.REFUSED);
+        } else if (areRemnantsQuiet(range) && mayTakeThePlace(copy.state) && sparesKeysBeyond(range)) {
+            copy.waiting = null;
+            takeThePlace(copy, tombstone);
+            copy.staged.moveIntoStore(copy::isCurrent, moved -> {
+                if (moved) {
+                    store(copy, last);
+                } else {
+                    end(copy, Verdict.REFUSED);
+                }
+            });
+        }
+    }
+
     public void onPart(int from, CopyStep part) {
         Copy copy = find(part);
-        if (copy == null || (!copy.hasAllParts && !hasRoomFor(copy.state.shape().descriptor()))) {
+        if (copy == null || (!copy.hasAllParts && !hasRoomFor(copy.range()))) {
+            if (copy != null && !copy.staged.isEmpty()) {
+                roomless.add(part.rangeId());
+                copy.withdrawn = true;
+            }
             reply(from, new CopyReply(part.rangeId(), part.copyId(), part.number(), Verdict.REFUSED));
         } else if (!copy.writing && part.number() == copy.number) {
             reply(copy, Verdict.SEND_NEXT);
@@ -360,6 +463,17 @@ public final class CopyReceiver {
         Copy copy = copies.get(reply.rangeId());
         if (copy != null && copy.sender == from && copy.offer.copyId() == reply.copyId()) {
             copy.withdrawn = true;
+            if (copy.isStaged() && copy.number == 0) {
+                makeWayForRightHalf(copy);
+            }
+        }
+    }
+
+    /** A sender withdraws at once if the right half of its split has no majority yet. That half's copy cannot begin beside the unsplit replica. */
+    private void makeWayForRightHalf(Copy copy) {
+        Replica unsplit = replicas.get(copy.offer.rangeId());
+        if (unsplit != null && copy.range().span().endsBefore(unsplit.shape().span()) && mayReplace(unsplit, copy.state)) {
+            lifecycle.discard(unsplit, copy.range());
         }
     }
 
@@ -379,10 +493,16 @@ public final class CopyReceiver {
         copy.file = file;
         file.write(part, written -> {
             CopiedSlice finished = part.finished();
+            if (!written && copy.isStaged()) {
+                roomless.add(part.rangeId());
+            }
             if (!written || !copy.isCurrent()) {
-                forget(copy);
-                reply(copy, Verdict.REFUSED);
+                end(copy, Verdict.REFUSED);
             } else if (finished == null) {
+                askForNext(copy, part);
+            } else if (copy.isStaged()) {
+                copy.file = null;
+                copy.staged.add(finished, file.id);
                 askForNext(copy, part);
             } else {
                 copy.file = null;
@@ -395,10 +515,29 @@ public final class CopyReceiver {
 
     private void write(Copy copy, CopyPart part) {
         copy.hasAllParts = part.last();
+        if (!copy.isStaged()) {
+            store(copy, part);
+        } else if (part.last()) {
+            copy.waiting = part;
+            copy.heardNanos = node.loop().nanoTime();
+            finishStaged(copy);
+        } else {
+            copy.staged.add(part.versions(), written -> {
+                if (written) {
+                    askForNext(copy, part);
+                } else {
+                    roomless.add(part.rangeId());
+                    end(copy, Verdict.REFUSED);
+                }
+            });
+        }
+    }
+
+    private void store(Copy copy, CopyPart part) {
         // From its last part until it is installed, the copy and not the hollow state is what the store holds.
-        Custody custody = part.last() ? copy.replica.hold(Custody.Reason.COPY) : null;
+        Custody custody = part.last() ? requireNonNull(copy.replica).hold(Custody.Reason.COPY) : null;
         Consumer<RangeStore> work = stored -> {
-            stored.fill(copy.state.shape().descriptor(), part.versions(), copy.offer.gcThreshold());
+            stored.fill(copy.range(), part.versions(), copy.offer.gcThreshold());
             if (part.last()) {
                 stored.complete(copy.state, copy.receipts.toBytes());
             }
@@ -423,8 +562,15 @@ public final class CopyReceiver {
         });
     }
 
+    private void end(Copy copy, Verdict verdict) {
+        forget(copy);
+        reply(copy, verdict);
+    }
+
     private void forget(Copy copy) {
-        copies.remove(copy.replica.id);
+        copies.remove(copy.offer.rangeId());
+        copy.waiting = null;
+        copy.staged.deleteAll();
         copy.memory.close();
         if (copy.file != null) {
             copy.file.delete();
@@ -432,7 +578,7 @@ public final class CopyReceiver {
     }
 
     private void install(Copy copy, Custody custody) {
-        copies.remove(copy.replica.id);
+        copies.remove(copy.offer.rangeId());
         lifecycle.install(custody, copy.state);
         reply(copy, Verdict.UP_TO_DATE);
     }
@@ -444,7 +590,11 @@ public final class CopyReceiver {
             long silence = node.loop().nanoTime() - copy.heardNanos;
             long turnNanos = copy.rivalled ? 0 : longestTurnNanos();
             boolean silent = silence > (alive ? node.valueOf(SILENCE) + turnNanos : node.valueOf(SILENCE_OF_DEAD));
-            if (!copy.writing && (copy.withdrawn || silent || !copy.isCurrent())) {
+            if (copy.waiting != null && silence > node.valueOf(SILENCE)) {
+                end(copy, Verdict.REFUSED);
+            } else if (copy.waiting != null) {
+                finishStaged(copy);
+            } else if (!copy.writing && (copy.withdrawn || silent || !copy.isCurrent())) {
                 forget(copy);
             }
         }
@@ -457,7 +607,7 @@ public final class CopyReceiver {
     }
 
     private void reply(Copy copy, Verdict verdict) {
-        reply(copy.sender, new CopyReply(copy.replica.id, copy.offer.copyId(), copy.number, verdict));
+        reply(copy.sender, new CopyReply(copy.offer.rangeId(), copy.offer.copyId(), copy.number, verdict));
     }
 
     private void reply(int sender, CopyReply reply) {

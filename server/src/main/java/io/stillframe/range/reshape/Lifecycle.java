@@ -56,13 +56,13 @@ public final class Lifecycle implements Applier.Listener {
     private static final Duration RETIREMENT_PATIENCE = Duration.ofMillis(500);
 
     public final EarlyProbes earlyProbes;
+    public final Tombstones tombstones;
     private final LocalNode node;
     private final ReplicaTable replicas;
     private final StoreWriter writer;
     private final ReplicaServices services;
     private final Replica.Events events;
     private final RangeMerges merges;
-    private final Tombstones tombstones;
     private final Remnants remnants;
 
     public Lifecycle(

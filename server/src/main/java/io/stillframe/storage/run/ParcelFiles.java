@@ -54,6 +54,13 @@ public final class ParcelFiles {
         folder.writeUncached(id, offset, part, last);
     }
 
+    /** The first bytes of a finished file. */
+    public byte[] read(long id, int length) {
+        byte[] bytes = new byte[length];
+        folder.read(id, 0, bytes, length, false);
+        return bytes;
+    }
+
     public void delete(long id) {
         folder.delete(id);
     }
