@@ -22,6 +22,4 @@ An older version is a fault too, and so is an answer to a scan from before that 
 **The plan was wrong too.** It did not look for a gap, so it announced `both` and a `history_from` of 0. It now asks the collection as `Builder` does, and also foresees that a survivor in the middle of
 a restore which was undone is given up. `RepairPlanTest` compares the plan with the report. Damage that only reading shows can still turn `both` into `backup`.
 
-**Not built.**
-
-- The survivor and the incremental reached to 4 ms before the full. Comparing their state with the full would have kept the older history, but for those 4 ms.
+**That was the wrong fix.** The survivor and the incremental reached to 4 ms before the full, so the checker had been right. [The repair now keeps that history](repair-gives-up-a-survivor-after-a-full.md), and the excuse is out of the checker.

@@ -6,6 +6,7 @@ import io.stillframe.archive.chain.RestorableTimes;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.format.BackupReader;
 import io.stillframe.archive.format.BackupSummary;
+import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Fingerprint;
 import io.stillframe.archive.format.Keyring;
@@ -17,6 +18,7 @@ import io.stillframe.archive.inventory.Purpose;
 import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.inventory.Standing;
 import io.stillframe.archive.inventory.View;
+import io.stillframe.history.Branches;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import java.util.Iterator;
@@ -183,6 +185,17 @@ public final class Lineage {
             ChainOutline onward = view.fitFor(purpose).following(clusterId, reached);
             return onward == null || onward.asOf() < least ? null : onward;
         });
+    }
+
+    /** The sound incrementals that lead on from the time, as far as they go. */
+    public @Nullable Chain following(String clusterId, long reached) {
+        return between(clusterId, reached, reached + 1, Purpose.RESTORING);
+    }
+
+    /** When the chain's cluster last opened with all keys of another, or 0. */
+    public long birthIn(Chain chain, String clusterId) {
+        Configuration saved = archive.configurationOf(chain);
+        return saved == null ? 0 : new Branches(clusterId, saved.branches()).bornBy(chain.asOf());
     }
 
     private Chain ofRestore(String clusterId) {

@@ -3,6 +3,7 @@ package io.stillframe.range;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
 import java.util.List;
@@ -26,7 +27,8 @@ public interface RepairPort {
      * @param busy whether it leads, or has yet to apply committed entries
      * @param admitted whether it takes part. After a restart, that needs the word of a majority
      * @param sealedAt it has every version up to this timestamp
-     * @param lacksRows whether an online restore may have had yet to load some of its keys, so that no backup can be added to it
+     * @param lacksRows whether an online restore may have had yet to load some of its keys
+     * @param bare see {@link Proof}
      */
     record ReplicaSeen(
             int node,
@@ -40,7 +42,18 @@ public interface RepairPort {
             long lastTerm,
             long lastIndex,
             long sealedAt,
-            boolean lacksRows) {}
+            boolean lacksRows,
+            boolean bare) {}
+
+    /**
+     * What a survivor's own state shows of what it holds.
+     *
+     * @param sealedAt it has every version up to this timestamp, but for the rows that it lacks
+     * @param lacksRows whether an online restore may have had yet to load some of its keys
+     * @param bare whether it has seen no restore reach its keys, which are still behind the gate
+     * @param inLoad whether it is in the middle of a restore or an import that has a fence
+     */
+    record Proof(long sealedAt, boolean lacksRows, boolean bare, boolean inLoad) {}
 
     /**
      * What one range knows of an unfinished transaction.
@@ -80,6 +93,7 @@ public interface RepairPort {
      * @param traces of the transactions, in the ranges that it serves, that reach into those spans
      * @param uncompared whether it cannot copy some range, since no other replica can confirm it
      * @param replaying whether it has yet to apply what its logs showed as committed at its start
+     * @param bornAt the last time at which its replicas have seen the cluster take all keys of another, unless it began behind the gate
      */
     record Findings(
             int node,
@@ -92,10 +106,11 @@ public interface RepairPort {
             long highestRangeId,
             List<FenceSeen> fences,
             boolean replaying,
-            long gcThreshold) {
+            long gcThreshold,
+            long bornAt) {
 
         public Findings onlyServed() {
-            return new Findings(node, served, List.of(), List.of(), List.of(), false, false, 0, List.of(), false, 0);
+            return new Findings(node, served, List.of(), List.of(), List.of(), false, false, 0, List.of(), false, 0, 0);
         }
     }
 
@@ -122,6 +137,7 @@ public interface RepairPort {
      * @param forgottenUntil repairs before this time may be missing from those
      * @param gated whether the cluster has yet to be restored, so that its gate must stay shut
      * @param birth the time of an online restore's rows, or 0 without one
+     * @param loading whether that restore has yet to end, and so holds its backups
      * @param clusterFence the token of the whole cluster's fence if that stands, or 0
      */
     record Past(
@@ -130,9 +146,10 @@ public interface RepairPort {
             long forgottenUntil,
             boolean gated,
             long birth,
+            boolean loading,
             long clusterFence) {
 
-        public static final Past NONE = new Past(List.of(), List.of(), 0, false, 0, 0);
+        public static final Past NONE = new Past(List.of(), List.of(), 0, false, 0, false, 0);
     }
 
     /**
@@ -140,15 +157,51 @@ public interface RepairPort {
      *
      * @param historyFrom no earlier state is known; 0 if the site's own rows reach back
      * @param through the backups' newest time, or 0 without any
+     * @param keptThrough see {@link Founded}
      */
-    record Saved(long historyFrom, long through, List<Closed> closed) {
+    record Saved(long historyFrom, long through, List<Closed> closed, long keptThrough, RestoredRows restoredRows) {
 
         public static final Saved NOTHING = new Saved(0, 0, List.of());
+
+        public Saved(long historyFrom, long through, List<Closed> closed) {
+            this(historyFrom, through, closed, 0, RestoredRows.AS_FOUND);
+        }
+
+        /** The state that an online restore began with, all of which it has yet to load. */
+        public static Saved atBirth(long birth) {
+            return new Saved(birth, birth, List.of(), 0, RestoredRows.UNLOADED);
+        }
+    }
+
+    /** What the new ranges have of an online restore's rows. */
+    enum RestoredRows {
+        AS_FOUND,
+        FILLED_IN,
+        UNLOADED
+    }
+
+    /**
+     * Some keys, as a full has them at the time at which it starts.
+     *
+     * @param rows the live ones, in order
+     * @param keptThrough the site has been given every version up to this
+     */
+    record Base(Span keys, List<Version> rows, long at, long keptThrough) {}
+
+    /** A survivor has applied something that a full denies. */
+    final class Contradiction extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public Contradiction(long at) {
+            super("the survivor differs from the full backup as of " + Timestamps.format(at));
+        }
     }
 
     /**
      * How new ranges began.
      *
+     * @param historyFrom their history is whole from this time on
+     * @param keptThrough it is also whole up to this earlier one, or 0
      * @param exactThrough no write up to this timestamp is missing
      * @param openedAt every later write is stamped above this
      * @param unsettled the restores of unknown fate that the survivor was in the middle of, and whose rows were kept
@@ -156,6 +209,7 @@ public interface RepairPort {
      */
     record Founded(
             long historyFrom,
+            long keptThrough,
             long exactThrough,
             long openedAt,
             boolean fromSurvivor,
@@ -166,7 +220,9 @@ public interface RepairPort {
 
         /** The periods of which a range over the span may lack versions. */
         public List<Closed> lossesIn(Span span) {
-            return Stream.of(new Closed(span, 0, historyFrom), new Closed(span, exactThrough + 1, openedAt))
+            return Stream.of(
+                            new Closed(span, keptThrough == 0 ? 0 : keptThrough + 1, historyFrom),
+                            new Closed(span, exactThrough + 1, openedAt))
                     .filter(period -> period.since() < period.until())
                     .toList();
         }
@@ -178,6 +234,9 @@ public interface RepairPort {
         /** It has every version up to this timestamp. That is 0 unless it stands on a replica's rows. */
         long sealedAt();
 
+        /** It must stand on a survivor. */
+        Proof proof();
+
         /**
          * Whether the backups must be read once before any is added: to judge a log that is too long for memory, or since the
          * survivor is older than the retained history, and would be spent by a load that fails midway.
@@ -187,11 +246,14 @@ public interface RepairPort {
         /** Like {@link #add}, but stores nothing. */
         CompletableFuture<Void> rehearse(List<Version> versions, long reached);
 
+        /** Like {@link #compare}, but stores nothing. */
+        CompletableFuture<Void> rehearse(Base base);
+
         CompletableFuture<Void> endRehearsal(long through);
 
         /**
          * False if the survivor has rows of a restore that may have been undone since, and cannot be made to agree
-         * with backups up to the time. Also if it lacks rows, and is behind those backups.
+         * with backups up to the time.
          */
         boolean mayBeUsed(List<Restore> restores, long through);
 
@@ -201,6 +263,12 @@ public interface RepairPort {
          * @param reached the time of the backup before this one, or 0
          */
         CompletableFuture<Void> add(List<Version> versions, long reached);
+
+        /**
+         * Gives a survivor the full's state of these keys, before any later version of them. It fails with a {@link Contradiction} if
+         * adding versions cannot do that.
+         */
+        CompletableFuture<Void> compare(Base base);
 
         /** Completes once the ranges exist, on this node's disk. */
         CompletableFuture<Founded> found(Saved saved, Past past);

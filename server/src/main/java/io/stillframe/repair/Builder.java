@@ -3,13 +3,10 @@ package io.stillframe.repair;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.stillframe.archive.Lineage;
 import io.stillframe.archive.chain.Chain;
-import io.stillframe.archive.format.Manifest;
 import io.stillframe.backup.work.Archives;
 import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
-import io.stillframe.backup.work.Trouble;
 import io.stillframe.meta.Cluster;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
@@ -18,32 +15,34 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.RepairPort;
+import io.stillframe.range.RepairPort.Base;
 import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.Past;
+import io.stillframe.range.RepairPort.Proof;
+import io.stillframe.range.RepairPort.RestoredRows;
 import io.stillframe.range.RepairPort.Saved;
 import io.stillframe.range.RepairPort.Site;
+import io.stillframe.repair.ChainReader.Batch;
+import io.stillframe.repair.ChainReader.Sink;
 import io.stillframe.runtime.Futures;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes new ranges on this node, from whatever it has: a survivor, a collection, both or neither. */
 final class Builder {
 
-    private static final int BATCH_BYTES = 256 << 10;
-    private static final int BATCH_VERSIONS = 2048;
-    private static final int OPEN_MAX = 4;
+    private static final Logger LOG = LoggerFactory.getLogger(Builder.class);
     private static final int SPANS_NAMED_MAX = 5;
 
     /** Safe to repeat. The answer comes once the ranges are on this node's disk, so the caller may have to ask again. */
@@ -55,8 +54,19 @@ final class Builder {
             Past past)
             implements Call<Founded> {}
 
-    /** One span of one backup, and the time of the backup before it. */
-    private record Stretch(Manifest backup, Span span, long reached) {}
+    /** Where one reading of the backups goes: into a site, or into its rehearsal. */
+    private record Pass(
+            BiFunction<List<Version>, Long, CompletableFuture<Void>> adding,
+            Function<Base, CompletableFuture<Void>> compare) {
+
+        CompletableFuture<Void> add(Batch batch) {
+            return add(batch.versions(), batch.reached());
+        }
+
+        CompletableFuture<Void> add(List<Version> versions, long reached) {
+            return versions.isEmpty() ? CompletableFuture.allOf() : adding.apply(versions, reached);
+        }
+    }
 
     private final Cluster cluster;
     private final RepairPort port;
@@ -69,13 +79,26 @@ final class Builder {
         this.archives = archives;
     }
 
+    /** Whether keys without a survivor go back to what an online restore is loading. */
+    static boolean startsUnloaded(Supply supply, Past past) {
+        return supply.collection() == null && past.loading() && !past.gated();
+    }
+
+    private static long startOf(Chain chain) {
+        return chain.backups().getFirst().firstRestorable();
+    }
+
+    private static List<Version> only(Batch batch, Predicate<Version> wanted) {
+        return batch.versions().stream().filter(wanted).toList();
+    }
+
     static StillframeException noSource(List<Span> spans) {
         return refusal("no sound replica and no backup is left of the keys " + named(spans));
     }
 
     private static StillframeException spentSurvivor(List<Span> spans) {
         return refusal("the surviving replica of the keys " + named(spans)
-                + " cannot be used without a backup. It is damaged, or has rows of an interrupted repair or a cancelled restore"
+                + " cannot be used without a backup. It is damaged, has missed the cluster's restore, or has rows of an interrupted repair or a cancelled restore"
                 + " over values that are no longer retained");
     }
 
@@ -113,6 +136,11 @@ final class Builder {
     private static Founded together(Founded one, Founded other) {
         return new Founded(
                 Math.max(one.historyFrom(), other.historyFrom()),
+                Stream.of(one, other)
+                        .filter(part -> part.historyFrom() > 0)
+                        .mapToLong(Founded::keptThrough)
+                        .min()
+                        .orElse(0),
                 Math.min(one.exactThrough(), other.exactThrough()),
                 Math.max(one.openedAt(), other.openedAt()),
                 one.fromSurvivor() || other.fromSurvivor(),
@@ -166,59 +194,139 @@ final class Builder {
         }
 
         private CompletableFuture<Founded> onSurvivor(Site site) {
-            long through = order.supply().through();
-            if (!site.mayBeUsed(order.past().restores(), through)) {
-                return here(site.abandon()).thenCompose(_ -> anew());
+            Supply supply = order.supply();
+            if (!site.mayBeUsed(order.past().restores(), supply.through())) {
+                return instead(site);
             }
-            if (site.sealedAt() >= through) {
-                return finish(site, completedFuture(new Saved(0, through, List.of())));
-            }
-            return abandonIfFailed(
-                            site,
-                            read(lineage -> Optional.ofNullable(
-                                    lineage.between(cluster.clusterId(), site.sealedAt(), through))))
-                    .thenCompose(later -> {
-                        if (later.isPresent()) {
-                            CompletableFuture<?> readable = site.needsRehearsal()
-                                    ? load(later.get(), site::rehearse)
-                                            .thenCompose(saved -> here(site.endRehearsal(saved.through())))
-                                    : CompletableFuture.allOf();
-                            return finish(site, readable.thenCompose(_ -> load(later.get(), site::add)))
-                                    .exceptionallyCompose(failure -> goRound(later.get(), failure));
-                        }
-                        // Across a gap, the backups do not say which of the survivor's keys were deleted.
-                        return here(site.abandon()).thenCompose(_ -> anew());
-                    });
+            CompletableFuture<Optional<Chain>> incrementals = site.sealedAt() >= supply.through()
+                    ? completedFuture(Optional.empty())
+                    : backups()
+                            .read(lineage -> Optional.ofNullable(
+                                    lineage.between(cluster.clusterId(), site.sealedAt(), supply.through())));
+            return abandonIfFailed(site, incrementals).thenCompose(later -> switch (SurvivorUse.of(
+                    site.proof(), later.isPresent(), supply, order.past())) {
+                case ALONE -> finish(site, completedFuture(new Saved(0, supply.through(), List.of())));
+                case WITH_INCREMENTALS -> withIncrementals(site, later.orElseThrow());
+                case WITH_FULL -> withFull(site);
+                case NONE -> instead(site);
+            });
         }
 
-        private CompletableFuture<Founded> goRound(Chain incrementals, Throwable failure) {
-            return read(lineage -> lineage.hasNeedlessObstacle(incrementals, cluster.clusterId(), spans))
-                    .thenCompose(possible -> possible ? anew() : CompletableFuture.failedFuture(failure));
+        private CompletableFuture<Founded> instead(Site site) {
+            return here(site.abandon()).thenCompose(_ -> anew());
+        }
+
+        private CompletableFuture<Founded> withIncrementals(Site site, Chain later) {
+            return finish(site, feed(site, pass -> backups().load(later, pass::add)))
+                    .exceptionallyCompose(failure -> backups()
+                            .read(lineage -> lineage.hasNeedlessObstacle(later, cluster.clusterId(), spans))
+                            .thenCompose(possible -> possible ? goRound() : CompletableFuture.failedFuture(failure)));
+        }
+
+        /** The survivor has its own versions back, if that was possible. */
+        private CompletableFuture<Founded> goRound() {
+            return here(port.buildOn(requireNonNull(order.survivor()).id(), order.ranges()))
+                    .thenCompose(found -> found.map(
+                                    site -> SurvivorUse.of(site.proof(), false, order.supply(), order.past())
+                                                    == SurvivorUse.NONE
+                                            ? instead(site)
+                                            : withFull(site))
+                            .orElseGet(this::anew));
+        }
+
+        private CompletableFuture<Founded> withFull(Site site) {
+            CompletableFuture<Saved> loaded = newestChain()
+                    .thenCompose(chain -> leadingTowards(chain, site.proof())
+                            .thenCompose(leading -> feed(site, pass -> bridge(site.proof(), leading, chain, pass))));
+            return finish(site, loaded).exceptionallyCompose(failure -> {
+                if (Futures.unwrap(failure) instanceof RepairPort.Contradiction contradiction) {
+                    LOG.warn("The keys {} come from the backups alone, since {}", spans, contradiction.getMessage());
+                    return anew();
+                }
+                return CompletableFuture.failedFuture(failure);
+            });
+        }
+
+        /** The incrementals that narrow the gap before the chain, if they can be read. */
+        private CompletableFuture<Optional<Chain>> leadingTowards(Chain chain, Proof survivor) {
+            if (survivor.lacksRows() || survivor.sealedAt() >= startOf(chain)) {
+                return completedFuture(Optional.empty());
+            }
+            return backups()
+                    .read(lineage -> Optional.ofNullable(lineage.following(cluster.clusterId(), survivor.sealedAt()))
+                            .filter(leading -> !lineage.hasNeedlessObstacle(leading, cluster.clusterId(), spans)));
+        }
+
+        /** Adds the leading incrementals, then what makes that the state of the chain's full, and then the rest of the chain. */
+        private CompletableFuture<Saved> bridge(Proof survivor, Optional<Chain> leading, Chain chain, Pass pass) {
+            long start = startOf(chain);
+            long kept = Math.min(start, leading.map(Chain::asOf).orElse(survivor.sealedAt()));
+            CompletableFuture<Saved> led = leading.map(incrementals -> backups()
+                            .load(
+                                    incrementals,
+                                    batch -> pass.add(
+                                            only(batch, version -> version.timestamp() <= start), batch.reached())))
+                    .orElseGet(() -> completedFuture(Saved.NOTHING));
+            Sink rest = batch -> {
+                List<Version> later = only(batch, version -> version.timestamp() > start);
+                if (batch.reached() > 0) {
+                    return pass.add(later, batch.reached());
+                }
+                List<Version> rows = only(batch, version -> version.timestamp() <= start);
+                return (batch.begun() == null
+                                ? CompletableFuture.allOf()
+                                : pass.compare().apply(new Base(batch.begun(), rows, start, kept)))
+                        .thenCompose(_ -> pass.add(later, start));
+            };
+            return led.thenCompose(before -> backups()
+                    .load(chain, rest)
+                    .thenApply(after -> new Saved(
+                            SurvivorUse.historyFrom(survivor, start),
+                            after.through(),
+                            Stream.concat(before.closed().stream(), after.closed().stream())
+                                    .toList(),
+                            survivor.lacksRows() ? 0 : kept,
+                            survivor.lacksRows() ? RestoredRows.FILLED_IN : RestoredRows.AS_FOUND)));
+        }
+
+        private CompletableFuture<Saved> feed(Site site, Function<Pass, CompletableFuture<Saved>> reading) {
+            CompletableFuture<?> rehearsed = site.needsRehearsal()
+                    ? reading.apply(new Pass(site::rehearse, site::rehearse))
+                            .thenCompose(saved -> here(site.endRehearsal(saved.through())))
+                    : CompletableFuture.allOf();
+            return rehearsed.thenCompose(_ -> reading.apply(new Pass(site::add, site::compare)));
         }
 
         private CompletableFuture<Founded> anew() {
             if (collection == null) {
-                return order.supply().acceptsEmpty()
-                        ? here(port.buildAnew(order.ranges()))
-                                .thenCompose(site -> finish(site, completedFuture(Saved.NOTHING)))
+                boolean unloaded = startsUnloaded(order.supply(), order.past());
+                Saved saved = unloaded ? Saved.atBirth(order.past().birth()) : Saved.NOTHING;
+                return unloaded || order.supply().acceptsEmpty()
+                        ? here(port.buildAnew(order.ranges())).thenCompose(site -> finish(site, completedFuture(saved)))
                         : CompletableFuture.failedFuture(
                                 order.survivor() == null ? noSource(spans) : spentSurvivor(spans));
             }
-            return read(lineage -> lineage.checked(
+            return newestChain()
+                    .thenCompose(chain -> rehearse(chain)
+                            .thenCompose(_ -> here(port.buildAnew(order.ranges())))
+                            .thenCompose(site ->
+                                    finish(site, backups().load(chain, new Pass(site::add, site::compare)::add))));
+        }
+
+        private CompletableFuture<Chain> newestChain() {
+            return backups()
+                    .read(lineage -> lineage.checked(
                             Optional.ofNullable(lineage.reachingBackTo(cluster.clusterId(), order.oldestRetained()))
                                     .orElseThrow(() -> noSource(spans)),
                             cluster.clusterId(),
-                            spans))
-                    .thenCompose(chain -> rehearse(chain)
-                            .thenCompose(_ -> here(port.buildAnew(order.ranges())))
-                            .thenCompose(site -> finish(site, load(chain, site::add))));
+                            spans));
         }
 
         /** A survivor is given up only for backups that have been read once. */
         private CompletableFuture<?> rehearse(Chain chain) {
             return order.survivor() == null
                     ? CompletableFuture.allOf()
-                    : load(chain, (_, _) -> CompletableFuture.allOf());
+                    : backups().load(chain, Sink.NOWHERE);
         }
 
         private CompletableFuture<Founded> finish(Site site, CompletableFuture<Saved> loaded) {
@@ -230,82 +338,8 @@ final class Builder {
                     failure -> here(site.abandon()).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
         }
 
-        private CompletableFuture<Saved> load(
-                Chain chain, BiFunction<List<Version>, Long, CompletableFuture<Void>> sink) {
-            Deque<Stretch> stretches = new ArrayDeque<>();
-            long reached = 0;
-            for (Manifest backup : chain.backups()) {
-                for (Span span : spans) {
-                    stretches.add(new Stretch(backup, span, reached));
-                }
-                reached = backup.asOf();
-            }
-            CompletableFuture<Void> done = new CompletableFuture<>();
-            pump(stretches, new ArrayDeque<>(), sink, done);
-            Manifest first = chain.backups().getFirst();
-            return done.thenCompose(_ -> read(lineage -> new Saved(
-                    first.startsChain() ? first.firstRestorable() : 0,
-                    chain.asOf(),
-                    lineage.restoresIn(chain).stream()
-                            .map(restore -> new RepairPort.Closed(
-                                    restore.span(),
-                                    restore.window().first(),
-                                    restore.window().last() + 1))
-                            .toList())));
-        }
-
-        /** {@code open} has the readers of the first stretches. Each costs a few requests, so some are opened ahead. */
-        private void pump(
-                Deque<Stretch> stretches,
-                Deque<Iterator<Version>> open,
-                BiFunction<List<Version>, Long, CompletableFuture<Void>> sink,
-                CompletableFuture<Void> done) {
-            if (stretches.isEmpty()) {
-                done.complete(null);
-                return;
-            }
-            long reached = stretches.element().reached();
-            read(lineage -> nextBatch(lineage, stretches, open))
-                    .thenCompose(batch -> batch.isEmpty() ? CompletableFuture.allOf() : sink.apply(batch, reached))
-                    .whenCompleteAsync(
-                            (_, failure) -> {
-                                if (failure == null) {
-                                    pump(stretches, open, sink, done);
-                                } else {
-                                    done.completeExceptionally(failure);
-                                }
-                            },
-                            cluster.loop());
-        }
-
-        private static List<Version> nextBatch(
-                Lineage lineage, Deque<Stretch> stretches, Deque<Iterator<Version>> open) {
-            stretches.stream()
-                    .limit(OPEN_MAX)
-                    .skip(open.size())
-                    .toList()
-                    .forEach(next -> open.add(lineage.versions(next.backup(), next.span())));
-            Iterator<Version> versions = open.element();
-            List<Version> batch = new ArrayList<>();
-            for (long bytes = 0; bytes < BATCH_BYTES && batch.size() < BATCH_VERSIONS && versions.hasNext(); ) {
-                batch.add(versions.next());
-                bytes += batch.getLast().logicalBytes();
-            }
-            if (!versions.hasNext()) {
-                stretches.remove();
-                open.remove();
-            }
-            return batch;
-        }
-
-        private <T> CompletableFuture<T> read(Function<Lineage, T> reading) {
-            return requireNonNull(collection)
-                    .call(archive -> reading.apply(archive.lineage()))
-                    .exceptionallyCompose(failure -> {
-                        Trouble trouble = Trouble.of(failure);
-                        return Futures.failed(
-                                trouble.fatal() ? ErrorCode.ERR : ErrorCode.UNAVAILABLE, trouble.reason());
-                    });
+        private ChainReader backups() {
+            return new ChainReader(cluster.loop(), requireNonNull(collection), spans);
         }
     }
 }

@@ -129,6 +129,7 @@ final class Rebuilds {
                 save(List.of(row.with(
                         new Founded(
                                 planned.historyFrom(),
+                                planned.keptThrough(),
                                 planned.exactThrough(),
                                 term.time(),
                                 planned.fromSurvivor(),
@@ -170,7 +171,7 @@ final class Rebuilds {
                 .whenComplete((_, _) -> asked.remove(row.key()));
     }
 
-    private Past pastOf(List<Span> spans) {
+    Past pastOf(List<Span> spans) {
         List<Closed> losses = all().stream()
                 .filter(Rebuild::isFinished)
                 .flatMap(row -> row.spans().stream().flatMap(span -> row.outcome().lossesIn(span).stream()))
@@ -182,6 +183,7 @@ final class Rebuilds {
                 refoundedAt,
                 schedules.jobs().isGated(),
                 schedules.jobs().birth(),
+                schedules.jobs().isLoadingOnline(),
                 schedules.jobs().ledger().clusterFence().tokenForNewRanges());
     }
 

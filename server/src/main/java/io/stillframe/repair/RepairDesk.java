@@ -26,6 +26,7 @@ import io.stillframe.range.Ranges;
 import io.stillframe.range.RepairPort;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
+import io.stillframe.range.RepairPort.Past;
 import io.stillframe.range.RepairPort.ReplicaSeen;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Timelines;
@@ -245,7 +246,10 @@ public final class RepairDesk {
                     "no replica of the metadata group is left, so the schedules are unknown. Name the cluster's collection with --from, or repair --without-backup");
         }
         RepairPlanner planner = new RepairPlanner(diagnosis, List.of());
-        return Supply.find(archives, cluster.clusterId(), dryRun, List.of(), planner.seals(), 0, 0)
+        // Only the rebuilt group can tell that no restore is left to fill a survivor, so this plan counts on one.
+        Past presumed = new Past(List.of(), List.of(), 0, true, 0, true, 0);
+        long bornAt = diagnosis.highest(Findings::bornAt);
+        return Supply.find(archives, cluster.clusterId(), dryRun, List.of(), planner.seals(), 0, bornAt, 0)
                 .thenApply(supply -> {
                     witnesses.requireAgreement(SurvivorClocks.BACKUP, supply.through());
                     List<String> notes = new ArrayList<>(supply.notes());
@@ -260,13 +264,13 @@ public final class RepairDesk {
                     }
                     if (usesSchedules) {
                         notes.add(
-                                "The schedules' backups are found once the metadata group has a leader, and may bring back more than this plan shows. They may also replace a survivor that is behind them, and its older history. Give --from to see that.");
+                                "The schedules' backups are found once the metadata group has a leader, and may bring back more than this plan shows. A survivor that is behind them may be left with a gap in its history. Give --from to see that.");
                     } else {
-                        planner.requireSources(supply);
+                        planner.requireSources(supply, presumed);
                     }
                     return new RepairReport(
                             request.lost(),
-                            Rebuild.report(planner.preview(loss, supply, List.of())),
+                            Rebuild.report(planner.preview(loss, supply, presumed)),
                             List.of(),
                             List.of(),
                             notes,

@@ -17,6 +17,7 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Timestamps;
+import io.stillframe.range.RepairPort.Findings;
 import io.stillframe.range.RepairPort.ReplicaSeen;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.runtime.Futures;
@@ -50,6 +51,9 @@ final class RepairLeader {
 
     /** The request whose sources the unfinished rows are known to have. */
     private @Nullable RepairRanges supplied;
+
+    /** The ranges may know of a birth that a refounded metadata group has missed. */
+    private long birthSeen;
 
     RepairLeader(Term term, SchedulesInRepair schedules, ClusterClock clock) {
         this.lostTime = new LostTime(clock);
@@ -85,6 +89,7 @@ final class RepairLeader {
         }
         return Diagnosis.take(term.cluster(), loss.survivors(), loss.lost()).thenCompose(diagnosis -> {
             lostTime.observe(loss, diagnosis);
+            birthSeen = Math.max(birthSeen, diagnosis.highest(Findings::bornAt));
             List<Span> dead = diagnosis.dead();
             if (diagnosis.unserved().isEmpty()) {
                 return concludeUnlessDamaged(request, loss, diagnosis);
@@ -175,8 +180,8 @@ final class RepairLeader {
             if (!revivedBeside(supply).areAnyIn(dead)) {
                 schedules.jobs().requireNoRestoreOf(dead);
             }
-            planner.requireSources(supply);
-            List<Rebuild> rows = planner.preview(loss, supply, schedules.jobs().fatesIn(dead)).stream()
+            planner.requireSources(supply, rebuilds.pastOf(dead));
+            List<Rebuild> rows = planner.preview(loss, supply, rebuilds.pastOf(dead)).stream()
                     .map(row -> row.namingRestores(schedules.jobs()))
                     .toList();
             List<String> notes = new ArrayList<>(supply.notes());
@@ -203,13 +208,12 @@ final class RepairLeader {
         return Futures.attempt(() -> supply(request, planner.seals()))
                 .thenCompose(supply -> {
                     requireKnownGate(supply);
-                    planner.requireSources(supply);
+                    planner.requireSources(supply, rebuilds.pastOf(dead));
                     noteOwnBackups(supply);
                     revivedBeside(supply).endIn(dead);
                     schedules.jobs().requireNoRestoreOf(dead);
                     return takeIds(planner.rangeCount())
-                            .thenApply(ids -> planner.plan(
-                                    ids, loss, supply, schedules.jobs().fatesIn(dead), request.lost()));
+                            .thenApply(ids -> planner.plan(ids, loss, supply, rebuilds.pastOf(dead), request.lost()));
                 })
                 .thenApply(rows -> {
                     schedules.jobs().restartUndoingIn(dead);
@@ -252,6 +256,9 @@ final class RepairLeader {
 
     private CompletableFuture<Supply> supply(RepairRanges request, List<Long> seals) {
         String clusterId = term.cluster().clusterId();
+        long bornAt = rebuilds.unfinished().stream()
+                .mapToLong(row -> row.supply().bornAt())
+                .reduce(Math.max(birthSeen, schedules.jobs().ledger().forks().bornAt()), Math::max);
         return Supply.find(
                         term.archives(),
                         clusterId,
@@ -259,6 +266,7 @@ final class RepairLeader {
                         schedules.collections(),
                         seals,
                         term.leader().gcThreshold(),
+                        bornAt,
                         term.time())
                 .thenApply(supply -> {
                     if (term.clockIsSet().getAsBoolean()) {

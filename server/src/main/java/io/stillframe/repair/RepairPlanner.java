@@ -1,5 +1,7 @@
 package io.stillframe.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stillframe.audit.SpanSet;
 import io.stillframe.meta.Loss;
 import io.stillframe.meta.Member;
@@ -8,6 +10,8 @@ import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.RepairPort.Fate;
 import io.stillframe.range.RepairPort.Founded;
+import io.stillframe.range.RepairPort.Past;
+import io.stillframe.range.RepairPort.Proof;
 import io.stillframe.range.RepairPort.ReplicaSeen;
 import io.stillframe.range.RepairPort.Restore;
 import io.stillframe.range.RepairPort.Trace;
@@ -100,12 +104,12 @@ final class RepairPlanner {
     }
 
     /** The rows as they would be, but for their ids. */
-    List<Rebuild> preview(Loss loss, Supply supply, List<Restore> fates) {
-        return plan(Collections.nCopies(rangeCount(), 0L), loss, supply, fates, List.of());
+    List<Rebuild> preview(Loss loss, Supply supply, Past past) {
+        return plan(Collections.nCopies(rangeCount(), 0L), loss, supply, past, List.of());
     }
 
     /** The rows, for as many ids as there are ranges. */
-    List<Rebuild> plan(List<Long> ids, Loss loss, Supply supply, List<Restore> fates, List<Integer> lost) {
+    List<Rebuild> plan(List<Long> ids, Loss loss, Supply supply, Past past, List<Integer> lost) {
         List<Member> remaining = loss.view().members().stream()
                 .filter(member -> loss.survivors().contains(member.id()))
                 .toList();
@@ -131,24 +135,13 @@ final class RepairPlanner {
                 ranges.add(new RangeDescriptor(
                         nextId.next(), ++generation, span, votersWith(builder, nodes), List.of(), pinned));
             }
-            ReplicaSeen base = survivor != null && isUsable(survivor, supply, fates) ? survivor : null;
-            long sealedAt = base == null ? 0 : base.sealedAt();
-            Founded expected = new Founded(
-                    base == null ? supply.historyFrom() : 0,
-                    Math.max(sealedAt, supply.through()),
-                    0,
-                    base != null,
-                    supply.through() > sealedAt,
-                    List.of(),
-                    List.of(),
-                    base != null && base.lacksRows());
             rows.add(new Rebuild(
                     lost,
                     builder,
                     ranges,
                     survivor == null ? null : survivor.range(),
                     supply,
-                    expected,
+                    expected(lot, supply, past),
                     tracesInto(lot.spans()),
                     List.of(),
                     rows.isEmpty() ? diagnosis.unexamined() : List.of(),
@@ -157,13 +150,46 @@ final class RepairPlanner {
         return rows;
     }
 
-    /** Foretells the choice of {@link Builder}, but for damage that only reading shows. */
-    private boolean isUsable(ReplicaSeen survivor, Supply supply, List<Restore> fates) {
-        return survivor.sound()
-                && (survivor.sealedAt() >= supply.through()
-                        || (survivor.sealedAt() > supply.gapUntil()
-                                && !survivor.lacksRows()
-                                && diagnosis.loadsIn(survivor).allMatch(job -> keepsItsRows(job, fates))));
+    /** Foretells what {@link Builder} makes, but for what only reading shows. */
+    private Founded expected(Lot lot, Supply supply, Past past) {
+        SurvivorUse use = useOf(lot, supply, past);
+        if (use == SurvivorUse.NONE) {
+            boolean unloaded = Builder.startsUnloaded(supply, past);
+            long through = unloaded ? past.birth() : supply.through();
+            long historyFrom = unloaded ? past.birth() : supply.historyFrom();
+            return new Founded(historyFrom, 0, through, 0, false, through > 0, List.of(), List.of(), unloaded);
+        }
+        Proof survivor = proofOf(requireNonNull(lot.survivor()));
+        boolean withFull = use == SurvivorUse.WITH_FULL;
+        return new Founded(
+                withFull ? SurvivorUse.historyFrom(survivor, supply.historyFrom()) : 0,
+                withFull && !survivor.lacksRows() ? survivor.sealedAt() : 0,
+                Math.max(survivor.sealedAt(), supply.through()),
+                0,
+                true,
+                use != SurvivorUse.ALONE,
+                List.of(),
+                List.of(),
+                survivor.lacksRows() && !withFull);
+    }
+
+    private SurvivorUse useOf(Lot lot, Supply supply, Past past) {
+        ReplicaSeen survivor = lot.survivor();
+        if (survivor == null
+                || !survivor.sound()
+                || (survivor.sealedAt() < supply.through()
+                        && !diagnosis.loadsIn(survivor).allMatch(job -> keepsItsRows(job, past.restores())))) {
+            return SurvivorUse.NONE;
+        }
+        return SurvivorUse.of(proofOf(survivor), survivor.sealedAt() > supply.gapUntil(), supply, past);
+    }
+
+    private Proof proofOf(ReplicaSeen survivor) {
+        return new Proof(
+                survivor.sealedAt(),
+                survivor.lacksRows(),
+                survivor.bare(),
+                diagnosis.loadsIn(survivor).findAny().isPresent());
     }
 
     /** One that is still undoing its work takes them back itself. */
@@ -174,9 +200,14 @@ final class RepairPlanner {
     }
 
     /** Refuses to make an empty range unless the operator has accepted that. */
-    void requireSources(Supply supply) {
-        List<Lot> bare = lots.stream().filter(Lot::isBare).toList();
-        if (!bare.isEmpty() && supply.collection() == null && !supply.acceptsEmpty()) {
+    void requireSources(Supply supply, Past past) {
+        List<Lot> bare = lots.stream()
+                .filter(lot -> useOf(lot, supply, past) == SurvivorUse.NONE)
+                .toList();
+        if (!bare.isEmpty()
+                && supply.collection() == null
+                && !supply.acceptsEmpty()
+                && !Builder.startsUnloaded(supply, past)) {
             throw Builder.noSource(
                     bare.stream().flatMap(lot -> lot.spans().stream()).toList());
         }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param through the time of that backup, or 0
  * @param historyFrom how far back a span that comes from it alone would reach
  * @param gapUntil incrementals lead to that backup from no survivor that is sealed up to this time, and from every later one
+ * @param bornAt when the cluster last opened with all keys of another, or 0. Its earlier backups are of no use
  * @param chainsEndAt the time of the repair if a schedule's collection was not read, and so may hold lost writes; or 0
  * @param restores those that the backups note
  * @param read the URIs of all collections that were read; null from version 0.7.0
@@ -40,6 +41,7 @@ record Supply(
         long through,
         long historyFrom,
         long gapUntil,
+        long bornAt,
         long chainsEndAt,
         boolean acceptsEmpty,
         List<RunningRestore> restores,
@@ -58,6 +60,7 @@ record Supply(
             List<Location> ofSchedules,
             List<Long> seals,
             long oldest,
+            long bornAt,
             long now) {
         List<Location> asked = asked(request, ofSchedules);
         Supply none = new Supply(
@@ -65,6 +68,7 @@ record Supply(
                 0,
                 0,
                 0,
+                bornAt,
                 0,
                 request.acceptEmpty(),
                 List.of(),
@@ -90,7 +94,12 @@ record Supply(
             Location used = newest.collection;
             if (used == null && request.from() != null) {
                 throw new StillframeException(
-                        ErrorCode.ERR, request.from() + " has no backup of this cluster. Check its location");
+                        ErrorCode.ERR,
+                        request.from() + " has no backup of this cluster"
+                                + (bornAt == 0
+                                        ? ". Check its location"
+                                        : " since it was restored or promoted, at " + Timestamps.format(bornAt)
+                                                + ". Check its location, or repair --without-backup"));
             }
             boolean readAll = ofSchedules.stream()
                     .allMatch(own ->
@@ -100,6 +109,7 @@ record Supply(
                     newest.through,
                     newest.historyFrom,
                     newest.gapUntil,
+                    newest.bornAt,
                     readAll ? 0 : now,
                     request.acceptEmpty(),
                     newest.restores,
@@ -115,13 +125,14 @@ record Supply(
 
     private Supply from(Archive archive, Location location, String clusterId, List<Long> seals, long oldest) {
         Chain chain = archive.lineage().reachingBackTo(clusterId, oldest);
-        return chain == null
+        return chain == null || chain.asOf() < bornAt
                 ? this
                 : new Supply(
                         location,
                         chain.asOf(),
                         chain.backups().getFirst().firstRestorable(),
                         gapUntil(archive.lineage(), clusterId, seals, chain.asOf()),
+                        Math.max(bornAt, archive.lineage().birthIn(chain, clusterId)),
                         0,
                         acceptsEmpty,
                         archive.lineage().restoresIn(chain),
@@ -150,6 +161,7 @@ record Supply(
                 through,
                 historyFrom,
                 gapUntil,
+                bornAt,
                 Math.max(chainsEndAt, earlier.chainsEndAt),
                 acceptsEmpty,
                 restores,

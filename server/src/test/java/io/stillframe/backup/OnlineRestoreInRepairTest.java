@@ -15,6 +15,7 @@ import io.stillframe.backup.api.ScheduleOptions;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Json;
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.sim.SimMachine;
 import java.time.Duration;
@@ -90,12 +91,18 @@ class OnlineRestoreInRepairTest extends OnlineFixture {
         // It has its route and its connection before the links slow down.
         AsyncClient brief = restored.newClient(options -> options.withTimeout(Duration.ofSeconds(1)));
         restored.await(() -> brief.get(key(KEYS - 2)));
-        // A round trip to hear the time, and half of another.
+        pass(1);
+        long logged = lastIndexOnTheSurvivor();
+        // The leader hears too late that these are logged.
         Stream.of(2, 3).forEach(id -> simulator.network().setExtraDelay(machine(id), machine(1), 100_000_000));
         restored.client.get(key(KEYS - 39));
         simulator.runFor(Duration.ofMillis(20));
         brief.put(key(KEYS - 1), VALUE);
-        simulator.runFor(Duration.ofMillis(150));
+        for (int millis = 0; lastIndexOnTheSurvivor() < logged + 2; millis++) {
+            assertThat(millis).isLessThan(1000);
+            simulator.runFor(Duration.ofMillis(1));
+        }
+        simulator.runFor(Duration.ofMillis(20));
         loseTwoNodes();
 
         repair(true);
@@ -121,7 +128,7 @@ class OnlineRestoreInRepairTest extends OnlineFixture {
     }
 
     @Test
-    void theKeysOfASurvivorThatIsBehindComeFromTheClustersOwnBackups() {
+    void aSurvivorThatIsBehindGetsItsKeysFromTheClustersOwnBackups() {
         JobInfo job = servePaused();
         changeTheLastKeys();
         takeOver(true);
@@ -130,9 +137,57 @@ class OnlineRestoreInRepairTest extends OnlineFixture {
 
         RepairReport plan = restored.until(
                 () -> request(true).withDryRun(true), shown -> !shown.spans().isEmpty());
-        assertThat(sourcesIn(repair(true))).isEqualTo(sourcesIn(plan)).contains(RepairCalls.Source.BACKUP);
+        assertThat(sourcesIn(repair(true)))
+                .isEqualTo(sourcesIn(plan))
+                .contains(RepairCalls.Source.BOTH)
+                .doesNotContain(RepairCalls.Source.BACKUP);
         assertThat(restored.contents()).isEqualTo(changed());
         assertThatTheJobLoadsTheRest(job, changed());
+    }
+
+    @Test
+    void keysWithoutASurvivorAreLoadedAgain() {
+        JobInfo job = servePaused();
+        get(key(1));
+        pass(3);
+        long first = restored.call(new Admin.ListRanges()).ranges().getFirst().id();
+        loseTwoNodes();
+        node(3).ranges().discardData(first);
+        pass(1);
+
+        RepairReport report = restored.until(
+                () -> new RepairRanges(lost, null, null, true, true, true, false), shown -> shown.waitingFor() == null);
+
+        assertThatTheJobLoadsTheRest(job, saved);
+        assertThat(sourcesIn(report).getFirst()).isEqualTo(RepairCalls.Source.BACKUP);
+    }
+
+    @Test
+    void keysThatAnEndedJobCanNoLongerLoadComeFromTheClustersOwnFull() {
+        JobInfo job = servePaused();
+        changeTheLastKeys();
+        pass(3);
+        cutOffTheSurvivor();
+        restored.set("restore.rate", "unlimited");
+        restored.call(new JobCalls.ResumeJob(job.job()));
+        restored.completed(job);
+        restored.completed(restored.call(new JobCalls.CreateBackup(
+                restored.newRequestId(), URI, null, false, JobCalls.NEWEST, true, true, null, false, true)));
+        loseTwoNodes();
+
+        repair(true);
+
+        beginOutage();
+        assertThat(restored.contents()).isEqualTo(changed());
+    }
+
+    private long lastIndexOnTheSurvivor() {
+        List<Span> last = List.of(Span.ALL.withStart(key(KEYS - 1)));
+        return restored.await(() -> node(3).ranges().repairs().examine(last, List.of())).remnants().stream()
+                .filter(replica -> replica.range().holdsKeys())
+                .findFirst()
+                .orElseThrow()
+                .lastIndex();
     }
 
     private static List<RepairCalls.Source> sourcesIn(RepairReport report) {

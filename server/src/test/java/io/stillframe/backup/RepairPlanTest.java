@@ -34,17 +34,17 @@ class RepairPlanTest extends RepairFixture {
     /** With seven nodes the metadata group lives on, and with three it is lost too. */
     @ParameterizedTest
     @ValueSource(ints = {3, 7})
-    void aFullThatNoIncrementalLeadsToTakesItsPlace(int nodes) {
+    void soIsAFullThatNoIncrementalLeadsTo(int nodes) {
         form(nodes);
         cluster.completed(cluster.startFull());
         fallBehind();
         cluster.completed(cluster.startFull());
 
-        assertPlannedAndUsed(Source.BACKUP, nodes - 2, nodes - 1);
+        assertPlannedAndUsed(Source.BOTH, nodes - 2, nodes - 1);
     }
 
     @Test
-    void soDoTheBackupsOfOneThatHasMissedTheUndoingOfARestore() {
+    void theBackupsTakeThePlaceOfOneThatHasMissedTheUndoingOfARestore() {
         form(7);
         long full = cluster.completed(cluster.startFull()).asOf();
         cluster.load(KEYS, 10);

@@ -107,6 +107,28 @@ class ReshapedInRepairTest extends RepairFixture {
     }
 
     @Test
+    void aNodeThatHasOnlyKeptKeysIsNotRemovedBeforeTheRepair() {
+        form(8);
+        cluster.set("replication.dead-after", "1h");
+        for (int start = 0; start < KEYS; start += 20) {
+            place(key(start), 1, 2, 3);
+        }
+        place(key(40), 6, 7, 8);
+        before = cluster.contents();
+        cluster.call(new Admin.DrainNode(8, false));
+        node(8).process().kill();
+        cluster.call(new Admin.MoveLease(key(40), 5));
+        cluster.until(
+                () -> new Admin.ListRanges(key(40)),
+                list -> !list.ranges().getFirst().replicas().contains(8));
+        destroy(rangeAt(key(40)).replicas().toArray(Integer[]::new));
+        node(8).start();
+        pass(15);
+
+        assertThatThrownBy(() -> cluster.call(new Admin.RemoveNode(8))).hasMessageContaining("last copy");
+    }
+
+    @Test
     void aCopyOfTheMiddleLeavesBothSidesOfIt() {
         missASplit(false);
         cluster.call(new Admin.SplitRanges(List.of(key(53), key(56))));

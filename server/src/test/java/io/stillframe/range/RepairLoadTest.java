@@ -134,6 +134,84 @@ class RepairLoadTest {
         assertThat(cluster.get("n").length()).isEqualTo(500_039);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLargeTailCountsAcrossAGapOnlyIfItLeadsToTheFullsState(boolean agrees) {
+        List<Version> tail = logLargeTail();
+        Site site = buildOnSurvivor().orElseThrow();
+        long start = tail.get(29).timestamp();
+        long through = tail.get(39).timestamp();
+        List<Version> rows =
+                agrees ? List.of(tail.get(29)) : List.of(tail.get(29), new Version(Key.of("o"), start, new byte[1]));
+        RepairPort.Base base = new RepairPort.Base(HEIR.span(), rows, start, site.sealedAt());
+
+        cluster.await(site.rehearse(base));
+        cluster.await(site.rehearse(tail.subList(30, 40), start));
+        cluster.await(site.endRehearsal(through));
+        cluster.await(site.compare(base));
+        cluster.await(site.add(tail.subList(30, 40), start));
+        found(site, new Saved(start, through, List.of(), base.keptThrough(), RepairPort.RestoredRows.AS_FOUND));
+
+        assertThat(cluster.get("n").length()).isEqualTo(agrees ? 500_080 : 500_040);
+        assertThat(cluster.get("o") == null).isEqualTo(agrees);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAShortOneWithItsWritesAfterTheFull(boolean agrees) {
+        Stream.of("n", "o", "p").forEach(key -> cluster.put(key, "stored"));
+        cluster.run(100);
+        buildOnSurvivor();
+        cluster.put("n", "replaced");
+        cluster.put("n", "in the full");
+        cluster.ask(cluster.attempt(Step.delete(Key.of("o"))));
+        long start = cluster.put("a", "beside");
+        List<Version> rows = Stream.of("n", "p")
+                .limit(agrees ? 2 : 1)
+                .map(key -> cluster.node(1).store.latest(Key.of(key)))
+                .toList();
+        cluster.put("q", "later");
+        loseTheOthers();
+        cluster.node(3).store.flush();
+        cluster.restart(3);
+        cluster.run(3000);
+        Site site = buildOnSurvivor().orElseThrow();
+        assertThat(site.sealedAt()).isLessThan(rows.getFirst().timestamp());
+
+        cluster.await(site.compare(new RepairPort.Base(HEIR.span(), rows, start, site.sealedAt())));
+        found(site, new Saved(start, start, List.of(), site.sealedAt(), RepairPort.RestoredRows.AS_FOUND));
+
+        assertThat(Stream.of("n", "o", "p", "q").map(cluster::get))
+                .containsExactly("in the full", null, agrees ? "stored" : null, agrees ? "later" : null);
+    }
+
+    @Test
+    void everyKeyThatAFullLacksIsDeletedHoweverManyThereAre() {
+        List<String> keys = IntStream.range(0, 30).mapToObj(i -> "n" + i).toList();
+        keys.forEach(key -> cluster.put(key, "x".repeat(100_000)));
+        loseTheOthers();
+        Site site = buildOnSurvivor().orElseThrow();
+        long start = cluster.node(3).ranges.now();
+        Version kept = cluster.node(3).store.latest(Key.of("n27"));
+
+        cluster.await(site.compare(new RepairPort.Base(HEIR.span(), List.of(kept), start, site.sealedAt())));
+        found(site, new Saved(start, start, List.of(), site.sealedAt(), RepairPort.RestoredRows.AS_FOUND));
+
+        assertThat(keys.stream().filter(key -> cluster.get(key) != null)).containsExactly("n27");
+    }
+
+    @Test
+    void aSurvivorThatHasAppliedWhatAFullDeniesIsNotBuiltOn() {
+        Version inFull = new Version(Key.of("n"), cluster.put("n", "first"), "first".getBytes(UTF_8));
+        cluster.put("n", "second");
+        loseTheOthers();
+        Site site = buildOnSurvivor().orElseThrow();
+        RepairPort.Base base = new RepairPort.Base(
+                HEIR.span(), List.of(inFull), cluster.node(3).ranges.now(), site.sealedAt());
+
+        assertThatThrownBy(() -> cluster.await(site.compare(base))).hasMessageContaining("differs from the full");
+    }
+
     private void foundWith(Site site, List<Version> saved, long through) {
         assertThat(site.needsRehearsal()).isTrue();
         cluster.await(site.rehearse(saved, 0));

@@ -1,16 +1,16 @@
 package io.stillframe.range;
 
-import io.stillframe.range.state.LogCommand;
-import io.stillframe.raft.RaftMessage;
-import io.stillframe.raft.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Step;
+import io.stillframe.raft.Entry;
+import io.stillframe.raft.RaftMessage;
 import io.stillframe.range.RepairPort.Saved;
 import io.stillframe.range.peer.PeerMessage;
+import io.stillframe.range.state.LogCommand;
 import io.stillframe.wal.WalOptions;
 import java.util.ArrayList;
 import java.util.List;

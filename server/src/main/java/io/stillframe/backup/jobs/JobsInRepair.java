@@ -96,6 +96,11 @@ public record JobsInRepair(JobCoordinator coordinator) {
         return online().map(job -> job.restore().visibleAt().orElseThrow()).orElse(0L);
     }
 
+    /** Whether an online restore serves, and has yet to end. */
+    public boolean isLoadingOnline() {
+        return online().filter(job -> job.isServing() && !job.hasEnded()).isPresent();
+    }
+
     /** Has the online restore go through the spans again, even if it has ended. Only the lost nodes may have got its rows. */
     public void loadAgain(List<Span> spans) {
         online().filter(Job::isServing).ifPresent(job -> coordinator.redo(job, spans));

@@ -106,6 +106,15 @@ final class NodeCommands {
                                 .formatted(rangeId, id, state.voters(), counted));
             }
         }
+        // The directory does not list the keys that a node has kept of replicas which it has given up.
+        if (members.isLive(id)
+                && fitness.census().stream()
+                        .anyMatch(group ->
+                                group.holdsKeys() && group.availability() == Fitness.Availability.UNAVAILABLE)) {
+            throw refusal(
+                    "a range has no majority, and node %d may have the last copy of its keys; bring its nodes back or run `stillframe range repair` first"
+                            .formatted(id));
+        }
         members.setState(id, NodeStatus.State.REMOVED);
     }
 

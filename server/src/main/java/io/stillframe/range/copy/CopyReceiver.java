@@ -1,9 +1,7 @@
 package io.stillframe.range.copy;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
+
 import io.stillframe.environment.Knob;
 import io.stillframe.environment.NodeMemory;
 import io.stillframe.flow.MemoryBudget;
@@ -44,11 +42,14 @@ import io.stillframe.storage.Store;
 import io.stillframe.storage.run.CopiedSlice;
 import io.stillframe.wal.Wal;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -472,7 +473,9 @@ public final class CopyReceiver {
     /** A sender withdraws at once if the right half of its split has no majority yet. That half's copy cannot begin beside the unsplit replica. */
     private void makeWayForRightHalf(Copy copy) {
         Replica unsplit = replicas.get(copy.offer.rangeId());
-        if (unsplit != null && copy.range().span().endsBefore(unsplit.shape().span()) && mayReplace(unsplit, copy.state)) {
+        if (unsplit != null
+                && copy.range().span().endsBefore(unsplit.shape().span())
+                && mayReplace(unsplit, copy.state)) {
             lifecycle.discard(unsplit, copy.range());
         }
     }

@@ -1,6 +1,5 @@
 package io.stillframe.range.copy;
 
-import org.jspecify.annotations.Nullable;
 import io.stillframe.disk.DamagedStoreException;
 import io.stillframe.disk.DiskFailureException;
 import io.stillframe.protocol.ByteReader;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

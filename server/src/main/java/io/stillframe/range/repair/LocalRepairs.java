@@ -78,6 +78,9 @@ public final class LocalRepairs implements RepairPort {
                     .toList();
             Replica group = replicas.get(RangeDescriptor.META_ID);
             boolean leadsMetadata = group != null && group.view().holdsLease();
+            long bornAt = replicasAndRemnants()
+                    .mapToLong(replica -> RepairedStates.succeededAt(replica.shape()))
+                    .reduce(0, Math::max);
             return shop.askWriter(stored -> new Findings(
                     shop.node().id(),
                     served,
@@ -93,7 +96,8 @@ public final class LocalRepairs implements RepairPort {
                     highestRange,
                     fences,
                     replaying,
-                    shop.store().gcThreshold()));
+                    shop.store().gcThreshold(),
+                    bornAt));
         });
     }
 
@@ -117,7 +121,9 @@ public final class LocalRepairs implements RepairPort {
                 isRemnant ? replica.state().tailEnd().term() : replica.log.termAt(last),
                 last,
                 replica.view().sealedAt(),
-                replica.shape().fences().mayLackRows());
+                replica.shape().fences().mayLackRows(),
+                // Its log may have what its state lacks.
+                !RepairedStates.bareIn(replica.shape()).isEmpty() && last <= replica.appliedIndex());
     }
 
     /** Whether an overtaken one is sound shows only once it is built on. */
@@ -272,7 +278,8 @@ public final class LocalRepairs implements RepairPort {
                     epoch,
                     epoch,
                     Math.max(former.log.lastTimestamp(), shop.clock().stamp()));
-            RangeState heir = RepairedStates.of(group, position, null, new Holds(), List.of(), Past.NONE);
+            RangeState heir =
+                    RepairedStates.of(group, position, null, new Holds(), List.of(), Past.NONE, Saved.NOTHING);
             return holding(
                     former,
                     custody -> loggedRows(former)

@@ -3,6 +3,7 @@ package io.stillframe.range.repair;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.history.Break;
+import io.stillframe.mvcc.Cursor;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Key;
@@ -12,10 +13,13 @@ import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
 import io.stillframe.range.RepairPort;
+import io.stillframe.range.RepairPort.Base;
 import io.stillframe.range.RepairPort.Closed;
 import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.Past;
+import io.stillframe.range.RepairPort.Proof;
 import io.stillframe.range.RepairPort.Restore;
+import io.stillframe.range.RepairPort.RestoredRows;
 import io.stillframe.range.RepairPort.Saved;
 import io.stillframe.range.RepairPort.Trace;
 import io.stillframe.range.hold.Decision;
@@ -23,6 +27,7 @@ import io.stillframe.range.hold.Holds;
 import io.stillframe.range.replica.Custody;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.LogPosition;
+import io.stillframe.range.state.RangeShape;
 import io.stillframe.range.state.RangeState;
 import io.stillframe.range.state.Remains;
 import io.stillframe.range.state.RepairedStates;
@@ -30,12 +35,16 @@ import io.stillframe.range.state.Unloaded;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** New ranges in the making: a survivor's rows or none, then what backups add to those, then the survivor's log. */
@@ -59,6 +68,9 @@ final class RangeRebuild implements RepairPort.Site {
     private boolean overtaken;
 
     private long newestAdded;
+
+    /** Each key's newest version in the tail, by the time of the full that it is compared with. */
+    private @Nullable NavigableMap<Key, Version> loggedByFull;
 
     private RangeRebuild(
             RebuildTools shop, List<RangeDescriptor> ranges, @Nullable Survivor survivor, List<Custody> custodies) {
@@ -98,6 +110,17 @@ final class RangeRebuild implements RepairPort.Site {
     }
 
     @Override
+    public Proof proof() {
+        Remains remains = requireNonNull(survivor).remains();
+        RangeShape stored = remains.state(false).shape();
+        return new Proof(
+                remains.sealedAt(),
+                stored.fences().mayLackRows(),
+                !RepairedStates.bareIn(remains.state(true).shape()).isEmpty(),
+                RepairedStates.isInLoad(stored));
+    }
+
+    @Override
     public boolean needsRehearsal() {
         return survivor != null
                 && (survivor.spilled().isStored()
@@ -115,6 +138,21 @@ final class RangeRebuild implements RepairPort.Site {
     }
 
     @Override
+    public CompletableFuture<Void> rehearse(Base base) {
+        Survivor own = requireNonNull(survivor);
+        if (!own.spilled().isStored()) {
+            return CompletableFuture.allOf();
+        }
+        return shop.onLoop(() -> shop.walk(
+                Cursor.at(base.keys().start()),
+                from -> shop.read(() -> Comparison.of(shop.store(), own.remains(), new TreeMap<>(), base, from))
+                        .<@Nullable Cursor>thenApply(page -> {
+                            own.spilled().note(page, base);
+                            return page.next();
+                        })));
+    }
+
+    @Override
     public CompletableFuture<Void> endRehearsal(long through) {
         return shop.onLoop(() -> requireNonNull(survivor).spilled().judge(through));
     }
@@ -122,16 +160,9 @@ final class RangeRebuild implements RepairPort.Site {
     @Override
     public boolean mayBeUsed(List<Restore> restores, long through) {
         return through > sealedAt()
-                ? !lacksRows()
-                        && undone(restores, false).isEmpty()
+                ? undone(restores, false).isEmpty()
                         && unsettled(restores, false).isEmpty()
                 : canTakeBack(undone(restores, false)) && canTakeBack(undone(restores, true));
-    }
-
-    /** The rows that an online restore had yet to load are older than the survivor's seal, so no later backup has them. */
-    private boolean lacksRows() {
-        return survivor != null
-                && survivor.remains().state(false).shape().fences().mayLackRows();
     }
 
     /** Whether the tail has it from an online restore. No incremental shows such a row, so none can contradict it. */
@@ -210,6 +241,63 @@ final class RangeRebuild implements RepairPort.Site {
     }
 
     @Override
+    public CompletableFuture<Void> compare(Base base) {
+        return shop.onLoop(() -> shop.walk(Cursor.at(base.keys().start()), from -> compare(base, from)));
+    }
+
+    /** A page that ends the trust in the tail is compared again, without that. */
+    private CompletableFuture<@Nullable Cursor> compare(Base base, Cursor from) {
+        Survivor own = requireNonNull(survivor);
+        return shop.read(() -> {
+                    Comparison page = Comparison.of(shop.store(), own.remains(), loggedBy(base), base, from);
+                    if (overtaken) {
+                        page.requireThatMissedFollowOn(shop.store(), own.remains(), base.at());
+                    }
+                    return page;
+                })
+                .thenCompose(page -> {
+                    if (!overtaken && !page.missed().isEmpty()) {
+                        if (own.spilled().isStored()) {
+                            throw new StillframeException(
+                                    ErrorCode.UNAVAILABLE, "the backups changed as they were read");
+                        }
+                        overtaken = true;
+                        return shop.overtake(own.replica(), List.copyOf(matched))
+                                .<@Nullable Cursor>thenApply(_ -> from);
+                    }
+                    for (Version version : page.confirmed()) {
+                        unmatched.remove(version);
+                        matched.add(version);
+                    }
+                    if (!page.confirmed().isEmpty() || !page.missed().isEmpty()) {
+                        newestAdded = Math.max(newestAdded, base.at());
+                    }
+                    List<Version> news = new ArrayList<>(page.restored());
+                    news.addAll(page.missed());
+                    return shop.overtake(own.replica(), news).<@Nullable Cursor>thenApply(_ -> page.next());
+                });
+    }
+
+    /** No backup can show the tail's other versions from the gap before the full, and nobody can read them. So they are dropped. */
+    private NavigableMap<Key, Version> loggedBy(Base base) {
+        if (overtaken) {
+            return Collections.emptyNavigableMap();
+        }
+        if (loggedByFull == null) {
+            NavigableMap<Key, Version> newest = new TreeMap<>();
+            Stream.concat(matched.stream(), unmatched.stream())
+                    .filter(version -> version.timestamp() <= base.at())
+                    .forEach(version -> newest.merge(
+                            version.key(), version, (one, other) -> one.timestamp() > other.timestamp() ? one : other));
+            unmatched.removeIf(version -> base.keptThrough() < version.timestamp()
+                    && version.timestamp() <= base.at()
+                    && !version.equals(newest.get(version.key())));
+            loggedByFull = newest;
+        }
+        return loggedByFull;
+    }
+
+    @Override
     public CompletableFuture<Founded> found(Saved saved, Past past) {
         return shop.onLoop(() -> {
             boolean withTail = !overtaken
@@ -268,7 +356,7 @@ final class RangeRebuild implements RepairPort.Site {
         long openedAt = Math.max(shop.clock().stamp(), Math.max(logged, saved.through()) + 2);
         long historyFrom = survivor == null && saved.through() == 0 ? openedAt : saved.historyFrom();
         List<Closed> closed = new ArrayList<>(saved.closed());
-        if (historyFrom > 0 && !past.gated()) {
+        if (historyFrom > 0 && saved.keptThrough() == 0 && !past.gated()) {
             closed.add(new Closed(Span.ALL, 0, historyFrom));
         }
         RangeState former = survivor == null ? null : survivor.remains().state(withTail);
@@ -283,14 +371,15 @@ final class RangeRebuild implements RepairPort.Site {
                 ? new Holds()
                 : inherit(former.peekAtHolds(), outdatesHolds(withTail), saved.through(), traces);
         List<RangeState> heirs = ranges.stream()
-                .map(range -> RepairedStates.of(range, LogPosition.first(openedAt), former, holds, closed, past))
+                .map(range -> RepairedStates.of(range, LogPosition.first(openedAt), former, holds, closed, past, saved))
                 .toList();
         Founded founded = new Founded(
                 historyFrom,
+                saved.keptThrough(),
                 Math.max(sealedAt(), saved.through()),
                 openedAt,
                 survivor != null,
-                saved.through() > sealedAt(),
+                saved.through() > sealedAt() || saved.restoredRows() == RestoredRows.FILLED_IN,
                 traces,
                 unsettled(past.restores(), withTail),
                 heirs.stream()

@@ -10,6 +10,7 @@ import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.protocol.Version;
+import io.stillframe.range.RepairPort.Base;
 import io.stillframe.range.RepairPort.Trace;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.state.Remains;
@@ -41,6 +42,11 @@ final class SpilledTail {
 
     /** How many more versions the backups have shown than have been counted in the store. */
     private long surplus;
+
+    /** The versions after the first time and up to the second are not counted, since a full shows only what they led to. */
+    private long uncountedAfter;
+
+    private long uncountedThrough;
 
     /** {@code inside} picks the keys of the new ranges. */
     SpilledTail(RebuildTools shop, Replica replica, Remains remains, Predicate<Key> inside) {
@@ -108,6 +114,13 @@ final class SpilledTail {
         }
     }
 
+    /** Takes in how a page of the store compares with a full. */
+    void note(Comparison page, Base base) {
+        contradicted |= !page.missed().isEmpty();
+        uncountedAfter = base.keptThrough();
+        uncountedThrough = base.at();
+    }
+
     /** Takes the versions out of the store, unless those up to the time are just the ones that were compared. */
     CompletableFuture<Void> judge(long through) {
         if (!stored) {
@@ -127,6 +140,7 @@ final class SpilledTail {
             Page page = snapshot.read(from, span.end(), Selection.changes(remains.sealedAt(), through), STEP);
             surplus -= page.versions().stream()
                     .filter(version -> remains.lacks(version) && inside.test(version.key()))
+                    .filter(version -> version.timestamp() <= uncountedAfter || version.timestamp() > uncountedThrough)
                     .count();
             return page;
         }

@@ -10,8 +10,8 @@
  *       on, and may count on what it acknowledged. It stays, hollow, over the keys before the new ranges.
  *   <li>A backup outranks the uncommitted tail of a log. The tail counts only if the two agree on every version up to
  *       the backup's time.
- *   <li>Keys that an online restore had yet to load in the survivor stay unloaded. No backup is added to such a survivor,
- *       since those rows would have to come beneath its versions.
+ *   <li>Keys that an online restore had yet to load in the survivor stay unloaded, or get their rows from a full before any later version.
+ *   <li>A survivor that no incremental joins to a full is compared with it. The time between the two counts as lost.
  *   <li>A new range serves nothing, and is copied nowhere, until it is on disk.
  *   <li>A write whose version comes without its receipt can no longer be retried when the range opens.
  * </ul>

@@ -2,6 +2,7 @@ package io.stillframe.range.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
 import io.stillframe.raft.Entry;
 import io.stillframe.storage.Store;
@@ -17,6 +18,7 @@ public final class Remains {
     private final RangeState stored;
     private final RangeState ahead;
     private final TailBatch tail;
+    private final List<Span> bare;
 
     /** The writer must have nothing of the replica's in hand, now or later. */
     public Remains(Store store, long rangeId) {
@@ -30,6 +32,7 @@ public final class Remains {
             }
         }
         stored.publishHolds();
+        bare = RepairedStates.bareIn(stored.shape);
     }
 
     /**
@@ -94,7 +97,8 @@ public final class Remains {
     public boolean lacks(Version version) {
         return version.timestamp() > appliedAt()
                 || stored.heldKeys().mayWrite(version.key(), version.timestamp())
-                || stored.shape.fences().unloaded().contains(version.key());
+                || stored.shape.fences().unloaded().contains(version.key())
+                || (!bare.isEmpty() && bare.stream().anyMatch(span -> span.contains(version.key())));
     }
 
     public RangeState state(boolean withTail) {

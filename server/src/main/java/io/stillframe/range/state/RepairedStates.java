@@ -31,10 +31,17 @@ public final class RepairedStates {
             @Nullable RangeState former,
             Holds holds,
             List<RepairPort.Closed> closed,
-            RepairPort.Past past) {
+            RepairPort.Past past,
+            RepairPort.Saved saved) {
         long now = position.timestamp();
         Fences atBirth = past.gated() ? Fences.gate(Span.ALL) : Fences.NONE;
-        Fences fences = fencesOf(former == null ? atBirth : opened(former.shape.fences(), past), closed, past, now);
+        Fences found = former == null ? atBirth : opened(former.shape.fences(), past);
+        Fences inherited = switch (saved.restoredRows()) {
+            case AS_FOUND -> found;
+            case FILLED_IN -> found.openUnloaded(Span.ALL, saved.historyFrom()).afterLoading(Span.ALL);
+            case UNLOADED -> opened(Fences.gate(Span.ALL), past);
+        };
+        Fences fences = fencesOf(inherited, closed, past, now);
         RangeState heir = new RangeState(
                 RangeShape.of(range).with(fences.within(range.span())),
                 position,
@@ -136,6 +143,36 @@ public final class RepairedStates {
                 .map(fence -> fence.stands()
                         ? new RepairPort.FenceSeen(fence.job(), fence.span(), 0)
                         : new RepairPort.FenceSeen(fence.job(), Span.ALL, fence.until()));
+    }
+
+    /** The keys behind the gate that no restore has reached, or only one that was undone. They have no row that counts. */
+    public static List<Span> bareIn(RangeShape shape) {
+        List<Fences.Fence> all = shape.fences().all();
+        return all.stream()
+                .filter(gate -> gate.job() == FenceToken.GATE && gate.stands())
+                .map(Fences.Fence::span)
+                .filter(span -> all.stream()
+                        .noneMatch(fence -> isOfJob(fence)
+                                && (fence.stands() || (fence.until() > 0 && !FenceToken.undoes(fence.job())))
+                                && fence.span().overlaps(span)))
+                .toList();
+    }
+
+    /** Whether the fence of a restore or an import stands. */
+    public static boolean isInLoad(RangeShape shape) {
+        return shape.fences().all().stream().anyMatch(fence -> isOfJob(fence) && fence.stands());
+    }
+
+    private static boolean isOfJob(Fences.Fence fence) {
+        return fence.job() < FenceToken.UNLOADED && !fence.isOfCluster();
+    }
+
+    /** When it last saw a cluster without a gate take all keys of another, or 0. */
+    public static long succeededAt(RangeShape shape) {
+        return shape.fences().all().stream()
+                .filter(fence -> fence.job() == FenceToken.SUCCESSION)
+                .mapToLong(Fences.Fence::until)
+                .reduce(0, Math::max);
     }
 
     /** Whether the key's range was repaired after that time. An empty period among its fences notes that, through splits and merges. */

@@ -2,11 +2,8 @@ package io.stillframe.sim.cluster;
 
 import io.stillframe.backup.api.RepairCalls;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
-import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.meta.Admin;
-import io.stillframe.protocol.ErrorCode;
-import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.Ranges;
 import io.stillframe.sim.Simulator;
 import java.time.Duration;
@@ -45,27 +42,9 @@ record QuietRepair(World world, Terminal terminal, List<Host> hosts, Host unsoun
         RepairReport report = disaster.repair(
                 new RepairCalls.RepairRanges(disaster.lost, null, null, false, false, true, false, 0, false), false);
         report.spans().forEach(span -> simulator.count("spans repaired from: " + span.source()));
-        // A survivor is given up if no incremental leads from it to the newest backup, as just after a full.
-        List<RepairedSpan> fromBackups = report.spans().stream()
-                .filter(span -> span.source() == RepairCalls.Source.BACKUP)
-                .toList();
-        fromBackups.forEach(span -> world.ledger().startHistory(span.span(), span.historyFrom()));
         disaster.bringBack();
         new ReplicaCheck(world, terminal, hosts).awaitAgreement();
         world.history().endRepair(terminal.await("the time", AsyncClient::now));
-        fromBackups.forEach(this::requireNoReadOfLostHistory);
-    }
-
-    private void requireNoReadOfLostHistory(RepairedSpan span) {
-        try {
-            terminal.await("a scan", client -> client.scan(span.span(), span.historyFrom() - 1, 1));
-        } catch (StillframeException refusal) {
-            if (refusal.code() == ErrorCode.RESTORING || refusal.code() == ErrorCode.TOOOLD) {
-                return;
-            }
-            throw refusal;
-        }
-        throw new AssertionError("A scan was answered from before the history of " + span);
     }
 
     /** A survivor that had missed a job's cancellation would take that job up again. */

@@ -105,7 +105,7 @@ final class ReplicaCheck {
                 versions.addAll(page.versions());
                 cursor = page.resume();
             }
-            world.ledger().requireRetained(what, versions, span, retained.from());
+            world.ledger().requireExactly(what, versions, span, retained);
         } catch (DamagedStoreException damage) {
             throw new AssertionError("No progress: " + what + " stays damaged", damage);
         }

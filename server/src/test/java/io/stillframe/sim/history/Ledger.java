@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,9 +28,6 @@ public final class Ledger {
 
     /** The versions of restores that were given up, and deleted their rows. */
     private final Set<Version> undone = new HashSet<>();
-
-    /** The spans that a repair has built from backups alone, and how far back those reached. */
-    private final Map<Span, Long> historyStarts = new LinkedHashMap<>();
 
     public void add(Version version) {
         if (discarded.contains(version)) {
@@ -165,36 +161,7 @@ public final class Ledger {
 
     /** Fails unless these are exactly the selected versions, in order. */
     public void requireExactly(String what, List<Version> found, Span span, Selection selection) {
-        requireEqual(what, found, select(span, selection), span, selection);
-    }
-
-    /** From now on the span's replicas hold its state at that time, and nothing older. */
-    public void startHistory(Span span, long timestamp) {
-        historyStarts.merge(span, timestamp, Math::max);
-    }
-
-    /** Fails unless these are exactly the versions that a replica with this GC threshold holds, in order. */
-    public void requireRetained(String what, List<Version> found, Span span, long gcThreshold) {
-        List<Version> expected = keys.keySet().stream()
-                .filter(span::contains)
-                .flatMap(key -> select(
-                        new Span(key, key.next()),
-                        Selection.history(Math.max(gcThreshold, historyStartOf(key)), Long.MAX_VALUE))
-                        .stream())
-                .toList();
-        requireEqual(what, found, expected, span, Selection.history(gcThreshold, Long.MAX_VALUE));
-    }
-
-    private long historyStartOf(Key key) {
-        return historyStarts.entrySet().stream()
-                .filter(start -> start.getKey().contains(key))
-                .mapToLong(Map.Entry::getValue)
-                .max()
-                .orElse(0);
-    }
-
-    private static void requireEqual(
-            String what, List<Version> found, List<Version> expected, Span span, Selection selection) {
+        List<Version> expected = select(span, selection);
         if (!found.equals(expected)) {
             throw new AssertionError("%s is wrong for %s in %s. Missing: %s. Extra: %s"
                     .formatted(what, selection, span, firstNotIn(expected, found), firstNotIn(found, expected)));
