@@ -73,9 +73,13 @@ final class CertCommands extends Helpful {
         @Override
         void run() {
             Path list = Certificates.revoke(dir, files).toAbsolutePath();
+            String advice = Certificates.lacksAnAuthoritysList(dir)
+                    ? "\nca.crt has another authority, whose list is not in that file. If it has one, append it first, or a new node will accept what it revokes."
+                    : "";
             answer(
                     Map.of("file", list.toString()),
-                    () -> "Wrote " + list + ". Copy it beside every node's ca.crt: until then that node accepts them.");
+                    () -> "Wrote " + list + ". Copy it beside every node's ca.crt: until then that node accepts them."
+                            + advice);
         }
     }
 }

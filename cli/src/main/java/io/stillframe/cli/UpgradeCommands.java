@@ -122,6 +122,10 @@ final class UpgradeCommands extends Helpful {
             return "The upgrade is not final. The cluster has skipped 0.7.1, so its nodes can go back to that only all together, until nodes "
                     + down + " have run this release or are removed. " + next;
         }
-        return "The upgrade is not final, so any node can go back to " + status.backTo() + ". " + next;
+        return "The upgrade is not final, so any node can go back to " + status.backTo() + ". "
+                + (Release.isBefore(status.backTo(), Release.V0_8_0)
+                        ? "That release reads no ca.crl, and accepts revoked certificates. "
+                        : "")
+                + next;
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,16 @@ class CollectionCommandsTest {
         assertThat(copied.get("as_of")).isEqualTo(backups.get(1).get("as_of"));
         assertRefused(cli.run("backup", "copy", "far", "far/."), "the source itself");
         assertRefused(cli.run("backup", "create", "far"), "is a copy");
+    }
+
+    @Test
+    void aCopyIsClosedToOtherUsers() throws IOException {
+        backUp("private");
+
+        cli.json("backup", "copy", "private", "also-private");
+
+        assertThat(Files.getPosixFilePermissions(dir.resolve("also-private/data")))
+                .doesNotContain(PosixFilePermission.OTHERS_READ, PosixFilePermission.OTHERS_EXECUTE);
     }
 
     @Test

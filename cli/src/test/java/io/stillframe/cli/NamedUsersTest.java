@@ -43,7 +43,9 @@ import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Protocol;
 import redis.clients.jedis.Transaction;
+import redis.clients.jedis.commands.ProtocolCommand;
 import redis.clients.jedis.params.ScanParams;
 
 /** Each user may read {@code b/} and write {@code d/} and {@code f/}. Ranges start at others' keys around those. */
@@ -202,6 +204,28 @@ class NamedUsersTest {
             assertForbidden(() -> client.get(Key.of("b/1")));
         }
         awaitLine("role:admin", "RevokeUser", "ok");
+    }
+
+    @Test
+    void aFeedsPageThatWasKeptIsRefusedOnceItsRightIsWithdrawn() throws IOException, InterruptedException {
+        Path certs = newUser("follower");
+        try (StillframeClient client = connect(certs);
+                Jedis redis = redis(certs, "follower")) {
+            ProtocolCommand changes = () -> "SF.CHANGES".getBytes(UTF_8);
+            String from = Long.toString(client.now());
+            admin.put(Key.of("b/followed"), ONE);
+            Pipeline interrupted = redis.pipelined();
+            interrupted.sendCommand(changes, "b/", "b0", "FROM", from, "BLOCK", "0");
+            interrupted.sendCommand(Protocol.Command.PING, new String[0]);
+            interrupted.sync();
+            assertThat(client.changes(Span.ofPrefix(Key.of("b/")), Long.parseLong(from), 10, PATIENCE)
+                            .versions())
+                    .isNotEmpty();
+
+            admin.call(new UserCalls.SetUser("follower", keys("d"), keys(), false), PATIENCE);
+
+            assertForbidden(() -> redis.sendCommand(changes, "b/", "b0", "FROM", from));
+        }
     }
 
     @Test

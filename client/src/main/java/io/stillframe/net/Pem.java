@@ -35,9 +35,19 @@ public final class Pem {
                         new PKCS8EncodedKeySpec(blocks(file, "PRIVATE KEY").getFirst()));
     }
 
+    /** Refuses a file that ends inside a block, of which the JDK would take the blocks before that one for all. */
+    static byte[] readWhole(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        String text = new String(content, StandardCharsets.ISO_8859_1);
+        if (text.lastIndexOf("-----BEGIN ") > text.lastIndexOf("-----END ")) {
+            throw new IOException(file + " is cut off inside a block");
+        }
+        return content;
+    }
+
     private static List<byte[]> blocks(Path file, String label) throws IOException {
         List<byte[]> blocks = Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END ")
-                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                .matcher(new String(readWhole(file), StandardCharsets.ISO_8859_1))
                 .results()
                 .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
                 .toList();

@@ -1,33 +1,45 @@
 package io.stillframe.net;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CRLException;
+import java.security.cert.CRLReason;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * The certificates that authorities have revoked, from the lists in {@code ca.crl}.
  *
  * <p>A list that is overdue still counts, and refuses nobody else. The JDK's own revocation checker would then refuse
  * every certificate, the nodes' too, and would fetch lists from the network during a handshake.
+ *
+ * @param forGood the serial number and issuer of all that these lists or earlier ones have revoked, but for mere holds. A file that
+ *     lacks one is more likely old, cut or another authority's than meant to let it back in
  */
-public record Revocations(List<X509CRL> lists) {
+public record Revocations(List<X509CRL> lists, Set<String> forGood) {
+    static final Revocations NONE = new Revocations(List.of(), Set.of());
+
     public static Path fileIn(Path directory) {
         return directory.resolve(Tls.CA_NAME + ".crl");
     }
@@ -36,19 +48,39 @@ public record Revocations(List<X509CRL> lists) {
     public static Revocations read(Path directory) throws IOException, GeneralSecurityException {
         Path file = fileIn(directory);
         if (Files.notExists(file)) {
-            return new Revocations(List.of());
+            return NONE;
         }
-        try (InputStream in = Files.newInputStream(file)) {
+        try (InputStream in = new ByteArrayInputStream(Pem.readWhole(file))) {
             List<X509CRL> lists = CertificateFactory.getInstance("X.509").generateCRLs(in).stream()
                     .map(X509CRL.class::cast)
                     .toList();
             if (lists.isEmpty()) {
                 throw new CRLException("it is empty");
             }
-            return new Revocations(lists);
+            return new Revocations(
+                    lists, lists.stream().flatMap(Revocations::revokedForGood).collect(Collectors.toUnmodifiableSet()));
         } catch (CRLException e) {
             throw new CRLException(file + " is no list of revoked certificates: " + e.getMessage(), e);
         }
+    }
+
+    private static Stream<String> revokedForGood(X509CRL list) {
+        return Stream.ofNullable(list.getRevokedCertificates())
+                .<X509CRLEntry>flatMap(Set::stream)
+                .filter(entry -> entry.getRevocationReason() != CRLReason.CERTIFICATE_HOLD
+                        && entry.getRevocationReason() != CRLReason.REMOVE_FROM_CRL)
+                .map(entry -> nameOf(
+                        entry.getSerialNumber(),
+                        Objects.requireNonNullElse(entry.getCertificateIssuer(), list.getIssuerX500Principal())));
+    }
+
+    private static String nameOf(BigInteger serialNumber, X500Principal issuer) {
+        return serialNumber.toString(16) + " " + issuer.getName(X500Principal.CANONICAL);
+    }
+
+    Revocations and(Set<String> earlier) {
+        return new Revocations(
+                lists, Stream.concat(forGood.stream(), earlier.stream()).collect(Collectors.toUnmodifiableSet()));
     }
 
     public static boolean isSignedBy(X509CRL list, X509Certificate authority) {
@@ -60,18 +92,19 @@ public record Revocations(List<X509CRL> lists) {
         }
     }
 
-    /** Throws unless one of these has signed each list. */
-    void requireSignedBy(List<X509Certificate> authorities) throws CRLException {
-        for (X509CRL list : lists) {
-            if (authorities.stream().noneMatch(authority -> isSignedBy(list, authority))) {
-                throw new CRLException("ca.crl has a list from " + list.getIssuerX500Principal()
-                        + " that no authority in ca.crt has signed");
-            }
-        }
+    /** The issuers of the lists that none of these has signed. */
+    List<X500Principal> issuersBeyond(List<X509Certificate> authorities) {
+        return lists.stream()
+                .filter(list -> authorities.stream().noneMatch(authority -> isSignedBy(list, authority)))
+                .map(X509CRL::getIssuerX500Principal)
+                .toList();
     }
 
     public boolean includeAny(List<? extends Certificate> chain) {
-        return lists.stream().anyMatch(list -> chain.stream().anyMatch(list::isRevoked));
+        return chain.stream()
+                .map(X509Certificate.class::cast)
+                .anyMatch(link -> forGood.contains(nameOf(link.getSerialNumber(), link.getIssuerX500Principal()))
+                        || lists.stream().anyMatch(list -> list.isRevoked(link)));
     }
 
     /** When the first of the lists should have been replaced. */

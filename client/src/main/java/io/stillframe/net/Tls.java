@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -148,12 +149,14 @@ public final class Tls {
     /**
      * Reads the files again, and returns whether they have changed. New connections then use them. Open ones go on,
      * unless their other end's certificate has been revoked, or its authority taken out.
-     * If the files do not belong together or are not valid now, it throws and keeps the old ones.
+     * If the files do not belong together or are not valid now, it throws, and takes only a sound list of revocations from them.
+     * What was revoked stays so, whatever the new list says.
      */
     public synchronized boolean reload() {
+        TlsFiles before = contexts.files;
         try {
-            TlsFiles files = TlsFiles.read(directory, nameOf(self));
-            if (files.equals(contexts.files)) {
+            TlsFiles files = TlsFiles.read(directory, nameOf(self)).alsoRefusing(revokedForGood());
+            if (files.equals(before)) {
                 return false;
             }
             files.verify();
@@ -163,11 +166,41 @@ public final class Tls {
                                 ? "user " + user.name()
                                 : "the " + nameOf(self) + " role"));
             }
-            contexts = new Contexts(files, self);
-            open.forEach(this::closeIfDistrusted);
+            use(files);
             return true;
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            try {
+                use(before.withListsIn(directory).alsoRefusing(revokedForGood()));
+            } catch (IOException | GeneralSecurityException unsoundList) {
+                e.addSuppressed(unsoundList);
+            }
             throw unusable(directory, e);
+        }
+    }
+
+    /** The serial number and issuer of each certificate that any list so far has revoked. */
+    public Set<String> revokedForGood() {
+        return contexts.files.revoked().forGood();
+    }
+
+    /** Takes what {@link #revokedForGood} gave in an earlier run. */
+    public synchronized void keepRefusing(Set<String> revoked) {
+        try {
+            use(contexts.files.alsoRefusing(revoked));
+        } catch (IOException | GeneralSecurityException e) {
+            throw unusable(directory, e);
+        }
+    }
+
+    /** The issuers of lists in {@code ca.crl} whose own certificates are in neither {@code ca.crt} nor this end's chain. */
+    public List<X500Principal> unknownIssuers() {
+        return contexts.files.unknownIssuers();
+    }
+
+    private void use(TlsFiles files) throws SSLException, GeneralSecurityException {
+        if (!files.equals(contexts.files)) {
+            contexts = new Contexts(files, self);
+            open.forEach(this::closeIfDistrusted);
         }
     }
 

@@ -11,14 +11,12 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
+import java.security.cert.CRLException;
 import java.security.cert.CertPathBuilder;
-import java.security.cert.CertPathValidator;
 import java.security.cert.CertStore;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.security.cert.CollectionCertStoreParameters;
 import java.security.cert.PKIXBuilderParameters;
-import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509CertSelector;
 import java.security.cert.X509Certificate;
@@ -30,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
+import javax.security.auth.x500.X500Principal;
 
 /** What a certificates directory held for one role at one moment. */
 record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey key, Revocations revoked) {
@@ -41,11 +40,30 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
     static TlsFiles read(Path directory, String name) throws IOException, GeneralSecurityException {
         List<X509Certificate> authorities = Pem.certificates(readable(Tls.certificateFile(directory, Tls.CA_NAME)));
         List<X509Certificate> chain = Pem.certificates(readable(Tls.certificateFile(directory, name)));
-        Revocations revoked = Revocations.read(directory);
-        revoked.requireSignedBy(
+        PrivateKey key = Pem.keyOf(chain.getFirst(), readable(Tls.keyFile(directory, name)));
+        return new TlsFiles(authorities, chain, key, Revocations.NONE).withListsIn(directory);
+    }
+
+    /** Refuses the list of another authority that has a trusted one's name. Any other may be an intermediate's that only clients show. */
+    TlsFiles withListsIn(Path directory) throws IOException, GeneralSecurityException {
+        TlsFiles files = new TlsFiles(authorities, chain, key, Revocations.read(directory));
+        for (X500Principal issuer : files.unknownIssuers()) {
+            if (authorities.stream()
+                    .map(X509Certificate::getSubjectX500Principal)
+                    .anyMatch(issuer::equals)) {
+                throw new CRLException("ca.crl has a list from " + issuer + " that no authority in ca.crt has signed");
+            }
+        }
+        return files;
+    }
+
+    TlsFiles alsoRefusing(Set<String> earlier) {
+        return new TlsFiles(authorities, chain, key, revoked.and(earlier));
+    }
+
+    List<X500Principal> unknownIssuers() {
+        return revoked.issuersBeyond(
                 Stream.concat(authorities.stream(), chain.stream().skip(1)).toList());
-        return new TlsFiles(
-                authorities, chain, Pem.keyOf(chain.getFirst(), readable(Tls.keyFile(directory, name))), revoked);
     }
 
     SslContextBuilder forClient() throws GeneralSecurityException {
@@ -71,12 +89,10 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
 
     /** Throws unless the files belong together and are valid now, which they do not halfway through being replaced. */
     void verify() throws GeneralSecurityException {
-        PKIXParameters trusted = new PKIXParameters(anchors());
-        trusted.setRevocationEnabled(false);
-        List<X509Certificate> path =
-                chain.stream().filter(link -> !authorities.contains(link)).toList();
-        CertPathValidator.getInstance("PKIX")
-                .validate(CertificateFactory.getInstance("X.509").generateCertPath(path), trusted);
+        chain.getFirst().checkValidity();
+        if (!trusts(List.copyOf(chain))) {
+            throw new GeneralSecurityException("no authority in ca.crt vouches for the certificate");
+        }
         if (!fits(key, chain.getFirst())) {
             throw new GeneralSecurityException("the key is not the certificate's");
         }

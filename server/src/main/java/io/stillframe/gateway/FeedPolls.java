@@ -64,7 +64,7 @@ final class FeedPolls {
                 waiting.add(poll);
                 poll.answer.whenComplete((_, _) -> waiting.remove(poll));
             }
-            poll.reading.page.whenComplete(Futures.into(poll.answer));
+            pageFor(poll).whenComplete(Futures.into(poll.answer));
             if (interruptions != before) {
                 answerEarly(poll);
             }
@@ -89,6 +89,14 @@ final class FeedPolls {
     /** For each of the connection's checks for stalls. */
     void dropUnclaimed() {
         kept.removeIf(reading -> ++reading.checks > KEPT_FOR_CHECKS);
+    }
+
+    /** A kept page was read under the rights of its time, so the call must be allowed anew. */
+    private static CompletableFuture<ChangePage> pageFor(Poll poll) {
+        return poll.reading.cursor.isEmpty()
+                ? poll.reading.page
+                : poll.reading.page.thenCompose(
+                        page -> poll.backend.startOfChanges(poll.call).thenApply(_ -> page));
     }
 
     private Reading readingFor(Backend backend, ReadChanges call, Duration wait) {

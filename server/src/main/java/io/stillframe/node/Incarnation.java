@@ -14,6 +14,7 @@ import io.stillframe.net.Tls;
 import io.stillframe.security.CertificateWatch;
 import io.stillframe.slow.Watch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -65,7 +66,7 @@ final class Incarnation {
         try {
             Watch watch = new Watch(environment, options.dir());
             Console console = new Console(environment, watch.recorder());
-            Supplier<List<String>> warnings = tls == null ? List::of : watchCertificates(tls);
+            Supplier<List<String>> warnings = tls == null ? List::of : watchCertificates(tls, options.dir());
             Consumer<Cluster> onJoined = cluster -> {
                 watch.attach(cluster);
                 cluster.reportWarnings(warnings);
@@ -118,8 +119,8 @@ final class Incarnation {
     }
 
     /** On a thread of its own, since the certificates may lie on a disk that hangs. */
-    private Supplier<List<String>> watchCertificates(Tls tls) {
-        CertificateWatch watch = new CertificateWatch(tls, InstantSource.system());
+    private Supplier<List<String>> watchCertificates(Tls tls, Path directory) {
+        CertificateWatch watch = new CertificateWatch(tls, InstantSource.system(), directory);
         ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("certificates").daemon().factory());
         closers.push(thread::shutdownNow);

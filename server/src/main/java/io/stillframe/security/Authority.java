@@ -55,7 +55,8 @@ record Authority(Credential root) {
 
     static Credential newRoot() throws GeneralSecurityException, IOException, OperatorCreationException {
         KeyPair keys = newKeys();
-        X509v3CertificateBuilder builder = start(Tls.subjectOf(Tls.CA_NAME), keys, ROOT_LIFE)
+        X509v3CertificateBuilder builder = start(
+                        Tls.subjectOf(Tls.CA_NAME), Tls.subjectOf(Tls.CA_NAME), keys, ROOT_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         return new Credential(sign(builder, keys.getPrivate()), keys.getPrivate());
@@ -68,7 +69,8 @@ record Authority(Credential root) {
         KeyPurposeId[] purposes = bearer == Role.NODE
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
-        X509v3CertificateBuilder builder = start(Tls.subjectOf(bearer), keys, CERTIFICATE_LIFE)
+        X509v3CertificateBuilder builder = start(
+                        certificate().getSubjectX500Principal(), Tls.subjectOf(bearer), keys, CERTIFICATE_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -100,11 +102,12 @@ record Authority(Credential root) {
         return builder.build(new JcaContentSignerBuilder(SIGNATURE).build(root.key()));
     }
 
-    private static X509v3CertificateBuilder start(X500Principal subject, KeyPair keys, Duration life)
+    private static X509v3CertificateBuilder start(
+            X500Principal issuer, X500Principal subject, KeyPair keys, Duration life)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
-                        Tls.subjectOf(Tls.CA_NAME),
+                        issuer,
                         new BigInteger(SERIAL_BITS, RANDOM),
                         Date.from(now.minus(BACKDATING)),
                         Date.from(now.plus(life)),

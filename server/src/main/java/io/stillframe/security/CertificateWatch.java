@@ -2,6 +2,8 @@ package io.stillframe.security;
 
 import io.stillframe.net.Tls;
 import io.stillframe.protocol.StillframeException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -20,10 +22,13 @@ public final class CertificateWatch {
 
     private final Tls tls;
     private final InstantSource clock;
+    private final KeptRevocations kept;
     private @Nullable String reloadFailure;
     private volatile List<String> warnings = List.of();
 
-    public CertificateWatch(Tls tls, InstantSource clock) {
+    /** Make it before the node accepts connections, since it brings back the revocations that are kept in the directory. */
+    public CertificateWatch(Tls tls, InstantSource clock, Path nodeDirectory) {
+        kept = new KeptRevocations(tls, nodeDirectory);
         this.tls = tls;
         this.clock = clock;
     }
@@ -35,6 +40,16 @@ public final class CertificateWatch {
         if (reloadFailure != null) {
             found.add("keeps its old certificates and revocations: " + reloadFailure);
         }
+        try {
+            kept.save();
+        } catch (IOException e) {
+            found.add("cannot save which certificates it has seen revoked: " + e);
+        }
+        tls.unknownIssuers()
+                .forEach(
+                        issuer -> found.add(
+                                "has a list from " + issuer
+                                        + " in ca.crl, and does not know that authority. The list counts. If it is the right one, add its authority to ca.crt"));
         if (tls.isRevoked()) {
             found.add("has a certificate that has been revoked; give it a new node.crt and node.key");
         }

@@ -69,6 +69,16 @@ public final class Certificates {
         }
     }
 
+    public static boolean lacksAnAuthoritysList(Path directory) {
+        try {
+            List<X509CRL> lists = Revocations.read(directory).lists();
+            return Pem.certificates(Tls.certificateFile(directory, Tls.CA_NAME)).stream()
+                    .anyMatch(authority -> lists.stream().noneMatch(list -> Revocations.isSignedBy(list, authority)));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new StillframeException(ErrorCode.ERR, "cannot read the certificates in " + directory + ": " + e);
+        }
+    }
+
     /** All of the file's but those of authorities, which a chain has too. */
     private static List<X509Certificate> issuedBy(X509Certificate root, Path file)
             throws IOException, GeneralSecurityException {

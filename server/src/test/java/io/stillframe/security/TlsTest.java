@@ -106,7 +106,7 @@ class TlsTest {
         Tls tls = Tls.load(certs, Role.NODE);
         Tls oldAdmin = Tls.load(certs, Role.ADMIN);
         String node = serve(tls);
-        CertificateWatch watch = new CertificateWatch(tls, InstantSource.system());
+        CertificateWatch watch = new CertificateWatch(tls, InstantSource.system(), certs);
         Certificates.create(otherCerts, List.of());
 
         for (String file : List.of("node.crt", "ca.crt")) {
@@ -206,7 +206,7 @@ class TlsTest {
         Path list = Certificates.revoke(certs, List.of(certs.resolve("admin.crt")));
         Tls node = Tls.load(certs, Role.NODE);
         String address = serve(node);
-        CertificateWatch watch = new CertificateWatch(node, InstantSource.system());
+        CertificateWatch watch = new CertificateWatch(node, InstantSource.system(), certs);
         Certificates.create(otherCerts, List.of());
         String foreign = Files.readString(Certificates.revoke(otherCerts, List.of(otherCerts.resolve("read.crt"))));
 
@@ -225,7 +225,7 @@ class TlsTest {
         Certificates.revoke(certs, List.of(certs.resolve("node.crt")));
         Tls node = Tls.load(certs, Role.NODE);
         String address = serve(node);
-        CertificateWatch watch = new CertificateWatch(node, () -> Instant.now().plus(Duration.ofDays(4000)));
+        CertificateWatch watch = new CertificateWatch(node, () -> Instant.now().plus(Duration.ofDays(4000)), certs);
 
         watch.check();
 
@@ -257,8 +257,8 @@ class TlsTest {
         Tls tls = Tls.load(certs, Role.NODE);
         String node = serve(tls);
         Instant expiry = tls.expiries().get(Role.NODE);
-        CertificateWatch early = new CertificateWatch(tls, () -> expiry.minus(Duration.ofDays(31)));
-        CertificateWatch late = new CertificateWatch(tls, () -> expiry.minus(Duration.ofDays(29)));
+        CertificateWatch early = new CertificateWatch(tls, () -> expiry.minus(Duration.ofDays(31)), certs);
+        CertificateWatch late = new CertificateWatch(tls, () -> expiry.minus(Duration.ofDays(29)), certs);
 
         try (StillframeClient client = StillframeClient.connect(ClientOptions.of(node), Tls.load(certs, Role.ADMIN))) {
             client.call(new AdminEcho(new byte[1]), Duration.ofSeconds(30));
