@@ -19,3 +19,15 @@ A schedule adds its cluster's present configuration, which may be ahead of them.
 Its first runs showed a gap in the new rule. Once a turn's last backups have aged out, an old monthly full is its only witness, and knows neither its later outages nor its later options.
 The rest of such a turn now counts as an outage, and a copy takes whichever place has the later witness. The options are still those of the witness: to spare whatever is unknown would keep every
 former cluster's monthly fulls for good. The model allows for that one case.
+
+It was also run against the jars of 0.8.0, with that release's few lines from `Pruning` and `ScheduledCopy` in place of the rule, and with some events left out each time. It has no running clusters, so it cannot find a pause that deletes on.
+
+| Events | Place | Seeds of 20 that fail on 0.8.0 |
+|---|---|---|
+| Only schedules, tiers and pins | Both | 0 |
+| Slow deletes | Both | 18 |
+| Outages | Copy | 11 |
+| Outages and changes of owner | Collection | 17 |
+| Changes of owner after a delay | Copy | 20 |
+| Changes of owner with new schedules | Copy | 17 |
+| The same | Collection | 14 |

@@ -336,6 +336,28 @@ class CopierTest {
         assertThat(copy().bytes()).isZero();
     }
 
+    @Test
+    void onceItMayDeleteItTakesTheUnlistedRoundsSomeAtATime() {
+        to.forbidDeletes();
+        for (long asOf = 421; asOf <= 700; asOf++) {
+            history.backUp(source(), round(asOf - 1, asOf));
+        }
+        copy();
+        history.backUp(source(), incremental(400, 700));
+        copy();
+        copy();
+        to = to.withoutFaults();
+        Copier copier = begin(CopyRetention.ALL);
+
+        catchUp(copier);
+        assertThat(to.list(Layout.DATA)).filteredOn(RoundId::isRound).hasSize(82);
+        now += Duration.ofMinutes(1).toNanos();
+        catchUp(copier);
+
+        assertThat(to.list(Layout.DATA)).noneMatch(RoundId::isRound);
+        assertThat(restorableInCopy()).containsExactly(new Period(100, 700, CLUSTER));
+    }
+
     /** As version 0.8.0 left it. The old rounds are only in the log. */
     @Test
     void aLogFullOfReplacedRoundsIsShortened() {

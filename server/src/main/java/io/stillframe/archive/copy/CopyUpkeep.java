@@ -3,11 +3,13 @@ package io.stillframe.archive.copy;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.ReadBack;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Parallel;
 import io.stillframe.archive.format.ReaderHolds;
+import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.inventory.CollectionState;
 import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.inventory.Scope;
@@ -45,6 +47,12 @@ final class CopyUpkeep {
     /** So long a backup that could not be read back is left alone, since each try may read terabytes. */
     private static final Duration RETRY_AFTER = Duration.ofHours(1);
 
+    /** A copy that could not delete has millions of folders. So a sweep lists only so many, and goes on from there the next time. */
+    private static final int FOLDERS_PER_SWEEP = 20_000;
+
+    /** Each costs a few requests, during which nothing is copied. */
+    private static final int UNLISTED_PER_SWEEP = 200;
+
     private record Obstacle(String why, long until) {}
 
     private record Reading(String id, ReadBack backup, Queue<Span> spans, List<ReadBack.Part> parts) {}
@@ -58,6 +66,10 @@ final class CopyUpkeep {
     private @Nullable Reading reading;
     private long foldedBy;
     private boolean mayDelete;
+    private String sweptTo = "";
+
+    /** The rounds that the last sweep found unlisted, and that a fold may take. */
+    private List<RoundId> unlistedRounds = List.of();
 
     CopyUpkeep(Archive copy, Executor executor, Delegations delegations) {
         this.delegations = delegations;
@@ -155,7 +167,22 @@ final class CopyUpkeep {
                 .sweep(
                         Notices.Kind.ERASING,
                         () -> source.inventory().snapshot(Scope.ALL).ids());
-        List<String> unfinished = copy.eraser().unfinished();
+        List<String> folders = copy.destination().listAfter(Layout.DATA, sweptTo, FOLDERS_PER_SWEEP);
+        Set<String> listed = copy.inventory().snapshot(Scope.ALL).ids();
+        List<String> unlisted = folders.stream()
+                .filter(id -> Layout.isId(id) && !listed.contains(id))
+                .limit(UNLISTED_PER_SWEEP)
+                .toList();
+        sweptTo = unlisted.size() == UNLISTED_PER_SWEEP
+                ? unlisted.getLast()
+                : folders.size() >= FOLDERS_PER_SWEEP ? folders.getLast() : "";
+        // A versioned bucket may go on showing a folder whose files have been deleted.
+        List<String> unfinished = unlisted.stream()
+                .filter(id -> !copy.destination().listFirst(Layout.folderOf(id)).isEmpty())
+                .toList();
+        unlistedRounds = unfinished.stream()
+                .flatMap(id -> Stream.ofNullable(RoundId.parse(id)))
+                .toList();
         if (unfinished.isEmpty()) {
             return;
         }
@@ -176,8 +203,17 @@ final class CopyUpkeep {
                     .mapToLong(backup -> backup.asOf())
                     .max()
                     .orElse(0);
+            long since = unlistedRounds.stream()
+                    .mapToLong(RoundId::from)
+                    .reduce(Math.max(0, foldedBy - Scope.RECENT_NANOS), Math::min);
             new FoldedRounds(copy.destination(), inventory.keys(), holds(), copy.eraser(), CopyUpkeep::isCopyOf)
-                    .delete(clusterId, Math.max(0, foldedBy - Scope.RECENT_NANOS), endedBy, evidence);
+                    .delete(
+                            clusterId,
+                            since,
+                            endedBy,
+                            evidence,
+                            () -> unlistedRounds.stream().map(RoundId::toString).toList());
+            unlistedRounds = evidence.wanted().isEmpty() ? List.of() : unlistedRounds;
             foldedBy = evidence.wanted().isEmpty() ? Math.min(endedBy, newest) : foldedBy;
         });
     }

@@ -82,6 +82,11 @@ public interface Destination extends AutoCloseable {
         return list(folder).stream().filter(other -> other.compareTo(name) > 0).toList();
     }
 
+    /** The first of those, in memory that does not grow with the folder. They are all, or at least so many. */
+    default List<String> listAfter(String folder, String name, int count) {
+        return listAfter(folder, name).stream().limit(count).toList();
+    }
+
     /** Gives the name, without the folder, and the size of each file directly in it, in no order. */
     void listSizes(String folder, ObjLongConsumer<String> action);
 

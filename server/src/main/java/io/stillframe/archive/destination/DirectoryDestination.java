@@ -23,10 +23,13 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -163,8 +166,25 @@ public final class DirectoryDestination implements Destination {
 
     @Override
     public List<String> list(String folder) {
+        return names(folder, all -> all.sorted().toList());
+    }
+
+    @Override
+    public List<String> listAfter(String folder, String name, int count) {
+        return names(folder, all -> {
+            NavigableSet<String> first = new TreeSet<>();
+            all.filter(other -> other.compareTo(name) > 0).forEach(other -> {
+                if (first.add(other) && first.size() > count) {
+                    first.pollLast();
+                }
+            });
+            return List.copyOf(first);
+        });
+    }
+
+    private List<String> names(String folder, Function<Stream<String>, List<String>> choice) {
         try (Stream<Path> entries = Files.list(root.resolve(folder))) {
-            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+            return choice.apply(entries.map(entry -> entry.getFileName().toString()));
         } catch (NoSuchFileException e) {
             return List.of();
         } catch (IOException e) {

@@ -151,6 +151,11 @@ final class S3Destination implements Destination {
     }
 
     @Override
+    public List<String> listAfter(String folder, String name, int count) {
+        return names(folder, name, count);
+    }
+
+    @Override
     public void listSizes(String folder, ObjLongConsumer<String> action) {
         S3Listing.offer(bucket, folder, "", NAMES_PER_PAGE, entry -> {
             if (!entry.isFolder()) {

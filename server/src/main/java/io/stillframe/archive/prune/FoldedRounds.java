@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -42,11 +43,16 @@ public record FoldedRounds(
      * @param since rounds before this time are not looked for
      */
     public List<String> delete(String clusterId, long since, long endedBy, Evidence evidence) {
+        return delete(
+                clusterId, since, endedBy, evidence, () -> destination.listAfter(Layout.DATA, Layout.idAt(since)));
+    }
+
+    /** The same, but of the rounds that have files and are not listed, only those among these ids go. */
+    public List<String> delete(
+            String clusterId, long since, long endedBy, Evidence evidence, Supplier<List<String>> folders) {
         // First, or the rounds that pile up would have their replacements read back again and again.
         destination.requireRightToDelete();
-        List<String> stored = destination.listAfter(Layout.DATA, Layout.idAt(since)).stream()
-                .filter(RoundId::isRound)
-                .toList();
+        List<String> stored = folders.get().stream().filter(RoundId::isRound).toList();
         Map<String, Boolean> hasFiles = new HashMap<>();
         return eraser.deleteReplaced(
                         Scope.chainsFrom(clusterId, keys.encrypts(), since),

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Notices {
     private static final int FORMAT = 1;
 
+    /** A copier reads them all for each backup. */
+    private static final int NOTICES_MAX = 64;
+
     public enum Kind {
         /** An entry that unlists them may be on its way, and was chosen without the holds that came after this notice. */
         CHOSEN(".chosen"),
@@ -62,7 +65,7 @@ public final class Notices {
     Notice post(Kind kind, List<String> ids) {
         byte[] content = CheckedJson.encode(new Stored(FORMAT, ids));
         try {
-            for (int slot = 0; ; slot++) {
+            for (int slot = 0; slot < NOTICES_MAX; slot++) {
                 String file = Layout.HOLDS + "/" + slot + kind.suffix;
                 if (destination.putIfAbsent(file, content, Layout.LOG)) {
                     return new Notice(file, ids);
@@ -74,6 +77,8 @@ public final class Notices {
             }
             return null;
         }
+        throw ArchiveException.refused("earlier deletions have left " + NOTICES_MAX + " files named " + Layout.HOLDS
+                + "/*" + kind.suffix + ". Allow deletes in that folder, or remove them while no deletion is running");
     }
 
     void takeDown(@Nullable Notice notice) {
