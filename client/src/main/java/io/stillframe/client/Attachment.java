@@ -27,6 +27,7 @@ record Attachment(
         RpcCaller control,
         Dispatcher dispatcher,
         SnapshotClock clock,
+        KnownBirth birth,
         long formerTime,
         List<String> addresses) {
     static Attachment open(
@@ -51,7 +52,7 @@ record Attachment(
                 new EarlyDeletes(formerTime),
                 owner);
         return new Attachment(
-                pin, data, control, dispatcher, new SnapshotClock(dispatcher), formerTime, options.addresses());
+                pin, data, control, dispatcher, new SnapshotClock(dispatcher), new KnownBirth(dispatcher), formerTime, options.addresses());
     }
 
     /** Refuses a timestamp that may name a moment of a former cluster. This one held other data then, or none. */

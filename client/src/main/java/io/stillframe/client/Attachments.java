@@ -102,7 +102,11 @@ final class Attachments implements Pause.Owner {
     <T> CompletableFuture<T> request(Function<Attachment, CompletableFuture<T>> request) {
         Listening now = listening;
         if (now == null || !now.inside().get()) {
-            return Futures.attempt(() -> request.apply(attachment));
+            CompletableFuture<T> answer = Futures.attempt(() -> request.apply(attachment));
+            if (options.onRestore() != null) {
+                answer.thenRun(() -> attachment.birth().onServed());
+            }
+            return answer;
         }
         CompletableFuture<T> answer = Futures.attempt(() -> request.apply(now.next()));
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -274,6 +278,10 @@ final class Attachments implements Pause.Owner {
         Origin origin = found.origin();
         if (origin == null) {
             old.pin().explainStay("it follows a restore only once `stillframe declare-successor` has been run there");
+            return CompletableFuture.allOf();
+        }
+        if (origin.asOf() < old.birth().at()) {
+            old.pin().explainStay("that cluster has only the keys of an earlier history of this one");
             return CompletableFuture.allOf();
         }
         return old.dispatcher().nodes.anyAnswers(SILENCE).thenCompose(answers -> {

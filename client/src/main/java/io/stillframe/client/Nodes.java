@@ -112,6 +112,11 @@ final class Nodes {
         });
     }
 
+    /** For a call that nodes of an earlier release refuse, so that a failure says nothing of the node. */
+    <R> CompletableFuture<R> askAside(Call<R> call) {
+        return caller.askAny(candidates(), call, CALL_TIMEOUT_STEP.multipliedBy(CALL_TIMEOUT_STEPS_MAX));
+    }
+
     /** Now and then learns which nodes hold the key. A caller that needs no routes would otherwise never hear of new nodes. */
     void keepUpWith(Key key) {
         if (loop.nanoTime() - refreshedNanos >= REFRESH_NANOS) {

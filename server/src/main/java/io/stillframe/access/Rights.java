@@ -19,6 +19,7 @@ record Rights(Role role, KeySet readable, KeySet writable) {
     /** Their answers have no keys, or none once {@link KeyRedactor} has dealt with them. */
     private static final Set<String> CALLS_OF_ALL_CLIENTS = Set.of(
             "Describe",
+            "FindBirth",
             "FindLeaders",
             "FindNodes",
             "FindOrigin",

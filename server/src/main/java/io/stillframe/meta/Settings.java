@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param users the named users, revoked ones included. They reach the nodes as settings do, but no backup holds them
  * @param branches the {@link Branches} of history, which reach the nodes in the same way
  * @param fence why clients are shut out, while they are
+ * @param lookout how a node can look for a successor without the metadata leader, while the cluster serves
  */
 public record Settings(
         long version,
@@ -29,7 +30,8 @@ public record Settings(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> borrowed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedMap<String, User> users,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Branch> branches,
-        @JsonInclude(JsonInclude.Include.NON_NULL) FindSuccessor.@Nullable Reply fence) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) FindSuccessor.@Nullable Reply fence,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Lookout lookout) {
     public static final Settings DEFAULTS = new Settings(0, Collections.emptySortedMap());
 
     public Settings {
@@ -39,7 +41,7 @@ public record Settings(
     }
 
     public Settings(long version, SortedMap<String, String> changed) {
-        this(version, changed, List.of(), Collections.emptySortedMap(), List.of(), null);
+        this(version, changed, List.of(), Collections.emptySortedMap(), List.of(), null, null);
     }
 
     public <T> T get(Setting<T> setting) {
@@ -72,19 +74,25 @@ public record Settings(
     }
 
     public Settings withUsers(SortedMap<String, User> next) {
-        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), branches, fence);
+        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), branches, fence, lookout);
     }
 
     public Settings with(Branches next) {
         return next.all().equals(branches)
                 ? this
-                : new Settings(version + 1, changed, borrowed, users, next.all(), fence);
+                : new Settings(version + 1, changed, borrowed, users, next.all(), fence, lookout);
     }
 
     public Settings withFence(FindSuccessor.@Nullable Reply notice) {
         return Objects.equals(notice, fence)
                 ? this
-                : new Settings(version + 1, changed, borrowed, users, branches, notice);
+                : new Settings(version + 1, changed, borrowed, users, branches, notice, lookout);
+    }
+
+    public Settings withLookout(@Nullable Lookout next) {
+        return Objects.equals(next, lookout)
+                ? this
+                : new Settings(version + 1, changed, borrowed, users, branches, fence, next);
     }
 
     /**
@@ -108,6 +116,6 @@ public record Settings(
 
     private Settings next(SortedMap<String, String> values, List<String> nextBorrowed) {
         return new Settings(
-                version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users, branches, fence);
+                version + 1, Collections.unmodifiableSortedMap(values), nextBorrowed, users, branches, fence, lookout);
     }
 }

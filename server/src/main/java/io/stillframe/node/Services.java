@@ -1,6 +1,9 @@
 package io.stillframe.node;
 
 import io.stillframe.audit.ReplicaAudit;
+import io.stillframe.backup.jobs.OwnWatch;
+import io.stillframe.backup.work.Archives;
+import io.stillframe.backup.work.CollectionThreads;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.environment.Environment;
@@ -49,6 +52,7 @@ final class Services implements AgentConfig.Host {
     private final AsyncClient client;
     private final Governor governor;
     private final BackupService backups;
+    private final OwnWatch ownWatch;
     private final ReplicaAudit audit;
     private final SilentPeers silentPeers;
     private final HealthWatch health;
@@ -113,6 +117,13 @@ final class Services implements AgentConfig.Host {
                 config.keys(),
                 () -> diskUse().full());
         backups.serveFeeds(environment, jobs, ranges, new ChangeFeed.Clock(replicas.store()::gcThreshold, client::now));
+        ownWatch = new OwnWatch(
+                jobs,
+                new Archives(
+                        new CollectionThreads(jobsLoop, () -> environment.newWorkers("claims", 1)),
+                        config.destinations(),
+                        config.keys()::read),
+                ranges.door());
         audit = new ReplicaAudit(
                 environment,
                 jobs,
@@ -171,6 +182,7 @@ final class Services implements AgentConfig.Host {
         agent.close();
         agent.forJobs().loop().execute(() -> {
             backups.close();
+            ownWatch.close();
             audit.close();
         });
         governor.close();

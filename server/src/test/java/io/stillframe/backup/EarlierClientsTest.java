@@ -5,12 +5,15 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.switchover.Switchover;
 import io.stillframe.client.AsyncClient;
+import io.stillframe.client.ClientOptions;
 import io.stillframe.meta.Admin;
+import io.stillframe.protocol.Origin;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.StillframeException;
@@ -22,6 +25,8 @@ import io.stillframe.sim.SimProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +95,40 @@ class EarlierClientsTest extends ClusterFixture {
         assertIsServed(ofDrill);
         assertThat(answerToAClientOf080(cluster)).isInstanceOf(Response.Values.class);
         assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("declare-successor"));
+        pass(12);
+        assertThat(standby.status().role().name()).isEqualTo("closed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClientThatFollowsRestoresNeverGoesBackToAFormerSuccessor(boolean thatIsOpen) {
+        follow(false);
+        List<Origin> moves = new CopyOnWriteArrayList<>();
+        List<String> addresses = Stream.concat(cluster.nodes.stream(), standby.nodes.stream())
+                .map(TestNode::address)
+                .toList();
+        String own = cluster.status().clusterId();
+        AsyncClient follower = cluster.newClient(
+                _ -> ClientOptions.of(addresses).withCluster(own).withFollowRestore(moves::add));
+        assertIsServed(follower);
+        long job = new SwitchoverCommand(simulator).run(cluster, standby).standbyJob();
+        if (thatIsOpen) {
+            standby.nodes.forEach(node -> node.destinations = _ -> new MemoryDestination());
+            standby.nodes.forEach(TestNode::cutPower);
+            standby.nodes.forEach(TestNode::start);
+        }
+        cluster.completed(cluster.call(new JobCalls.PromoteJob(job, true)));
+        cluster.call(new RecoveryCalls.DeclareSuccessor(false));
+        pass(12);
+        assertThat(standby.status().role().name()).isEqualTo(thatIsOpen ? "serving" : "closed");
+        if (thatIsOpen) {
+            assertIsServed(follower);
+            pass(1);
+        }
+
+        cluster.nodes.forEach(TestNode::cutPower);
+        assertIsRefused(follower);
+        assertThat(moves).isEmpty();
     }
 
     @Test

@@ -53,9 +53,10 @@ final class SuccessorDesk {
         term.leader().handle(RecoveryCalls.DeclareSuccessor.class, this::declare);
     }
 
+    /** A cluster that has been succeeded itself leads no client to it. */
     private FindOrigin.Reply findOrigin() {
         Source row = foreignSource();
-        return row == null
+        return row == null || !ledger.role().kind().takesClients()
                 ? new FindOrigin.Reply(null, null)
                 : new FindOrigin.Reply(row.successor() ? originOf(row) : null, row.restoredFrom());
     }

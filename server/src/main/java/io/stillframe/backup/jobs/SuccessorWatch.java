@@ -8,11 +8,14 @@ import io.stillframe.backup.jobs.state.JobStore;
 import io.stillframe.backup.jobs.state.KnownSaved;
 import io.stillframe.backup.jobs.state.SavedSchedules;
 import io.stillframe.backup.jobs.state.Term;
+import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.environment.Feature;
+import io.stillframe.history.RoleKind;
 import io.stillframe.meta.Lookout;
 import io.stillframe.meta.Lookout.Dismissed;
 import io.stillframe.meta.MetaTable;
+import io.stillframe.meta.Settings;
 import io.stillframe.meta.UpgradeCalls;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -45,6 +48,8 @@ final class SuccessorWatch {
         private final OpenCollection collection;
         private CompletableFuture<?> looking = CompletableFuture.allOf();
 
+        private boolean wasRead;
+
         /** A claim that counts, while the cluster cannot close. */
         private @Nullable ClaimLook unheeded;
 
@@ -60,6 +65,9 @@ final class SuccessorWatch {
     private final MetaTable<Dismissed> dismissed;
     private final Map<String, Watched> watched = new TreeMap<>();
     private List<ClaimLook> seenBeforeReopening = List.of();
+    private @Nullable Lookout forNodes;
+    private CompletableFuture<?> telling = CompletableFuture.allOf();
+    private final long startNanos;
     private long lookedSince = -1;
     private long lookedAtNanos;
 
@@ -69,12 +77,15 @@ final class SuccessorWatch {
         this.ledger = ledger;
         this.schedules = schedules;
         dismissed = term.leader().table("dismissed-claims.1", Dismissed.class);
+        startNanos = term.cluster().loop().nanoTime();
+        forNodes = term.leader().settings().lookout();
     }
 
     void start() {
         term.repeatWithTime(TICK, this::tick);
         ledger.clusterFence().onReopen(this::beforeReopening);
         term.leader().addWarnings(this::warnings);
+        term.leader().handle(OwnWatch.AskWatch.class, _ -> CompletableFuture.completedFuture(describe()));
         term.leader()
                 .handle(
                         UpgradeCalls.FindClaim.class,
@@ -90,6 +101,31 @@ final class SuccessorWatch {
                         || term.cluster().loop().nanoTime() - lookedAtNanos >= PERIOD.toNanos())) {
             lookAround();
         }
+        tellNodes();
+    }
+
+    /** They go on looking until they have heard that the cluster is closed. */
+    private void tellNodes() {
+        Settings told = term.leader().settings();
+        if (!RoleKind.of(told.fence()).takesClients()) {
+            forNodes = null;
+        }
+        Lookout wanted = forNodes == null || forNodes.places().isEmpty() ? null : forNodes;
+        if (telling.isDone() && !Objects.equals(wanted, told.lookout()) && term.cluster().has(Feature.CLUSTER_ROLES)) {
+            telling = term.leader().changeSettings(settings -> settings.withLookout(wanted));
+        }
+    }
+
+    private OwnWatch.Watching describe() {
+        long nowNanos = term.cluster().loop().nanoTime();
+        boolean hasLooked = ledger.role().kind().takesClients()
+                && lookedSince != -1
+                && nowNanos - startNanos > OwnWatch.START_PATIENCE.toNanos();
+        return new OwnWatch.Watching(
+                hasLooked,
+                hasLooked
+                        && nowNanos - lookedAtNanos < 2 * PERIOD.toNanos()
+                        && watched.values().stream().allMatch(each -> each.wasRead));
     }
 
     private CompletableFuture<?> lookAround() {
@@ -109,6 +145,7 @@ final class SuccessorWatch {
                 .filter(uri -> !uris.contains(uri))
                 .forEach(this::forget);
         Lookout lookout = lookout();
+        forNodes = lookout;
         return CompletableFuture.allOf(
                 lookout.places().stream().map(place -> look(place, lookout)).toArray(CompletableFuture[]::new));
     }
@@ -127,7 +164,7 @@ final class SuccessorWatch {
                         .toList());
     }
 
-    /** Those with the newest backups first. A successor may have been restored from a copy. */
+    /** Those with the newest backups first. A successor may have been restored from a copy, or be a former source that has yet to see a backup of this one. */
     private List<String> collections() {
         String own = term.cluster().clusterId();
         Stream<String> written = Stream.concat(
@@ -136,10 +173,13 @@ final class SuccessorWatch {
                 .filter(seen -> seen.cluster().equals(own))
                 .sorted(Comparator.comparingLong(KnownSaved::asOf).reversed())
                 .map(KnownSaved::uri);
-        return Stream.concat(schedules.copies().stream(), written)
+        List<String> uris = Stream.concat(schedules.copies().stream(), written)
                 .distinct()
                 .limit(COLLECTIONS_MAX)
                 .toList();
+        Ledger.Source source = ledger.source();
+        Location restored = source != null && source.successor() ? source.collection() : null;
+        return uris.isEmpty() && restored != null ? List.of(restored.uri()) : uris;
     }
 
     private Watched watch(String uri) {
@@ -149,14 +189,17 @@ final class SuccessorWatch {
 
     private CompletableFuture<?> look(Lookout.Place place, Lookout lookout) {
         Watched watching = watch(place.uri());
+        watching.wasRead &= watching.looking.isDone();
         if (watching.looking.isDone()) {
             Dismissed before = dismissed.get(place.uri());
             watching.looking = read(place)
+                    .whenComplete((_, failure) -> watching.wasRead = failure == null)
                     .thenAccept(found -> {
                         if (isWatching()
                                 && lookout.sourceSince() == sourceSince()
                                 && Objects.equals(before, dismissed.get(place.uri()))) {
                             heed(watching, found, place, lookout);
+                            forNodes = lookout();
                         }
                     })
                     .exceptionally(failure -> {

@@ -20,6 +20,7 @@ import io.stillframe.meta.placement.Holdings;
 import io.stillframe.net.Connection.Role;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindBirth;
 import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Locate;
@@ -91,6 +92,11 @@ public final class LeaderCalls {
                 Role.READ,
                 _ -> CompletableFuture.completedFuture(
                         Objects.requireNonNullElse(cluster.settings().fence(), FindSuccessor.Reply.OPEN)));
+        cluster.handle(
+                FindBirth.class,
+                Role.READ,
+                _ -> CompletableFuture.completedFuture(
+                        new FindBirth.Reply(cluster.branches().bornBy(Long.MAX_VALUE))));
         // The boundary is checked apart from the merge, which may be sent twice and must then succeed.
         cluster.handle(
                 Admin.MergeRanges.class,

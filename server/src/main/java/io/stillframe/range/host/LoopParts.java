@@ -227,7 +227,7 @@ final class LoopParts implements Replica.Events {
                 comparisons,
                 confirmations);
 
-        door = new Door(replicas);
+        door = new Door(node.id(), replicas);
         reads = new Reads(node, replicas, shared.store, clock, mending, confirmations, door);
         ofOneRange = new Requests(
                 services,

@@ -5,13 +5,14 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FailureKind;
 import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Span;
 import io.stillframe.range.replica.Replica;
 import io.stillframe.range.replica.ReplicaTable;
+import io.stillframe.range.replica.ReplicaView;
 import io.stillframe.range.state.Fences;
-import io.stillframe.range.state.RangeShape;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Where the cluster's fence stands, or a standby's, clients read no time at all.
  *   <li>A node that has heard that the cluster is closed serves no client, even in a range that the fence has yet to reach.
+ *       Nor does one that has found a successor's claim by itself, or has yet to look.
  * </ul>
  */
 public final class Door {
@@ -27,11 +29,14 @@ public final class Door {
     private static final Response.Failure CLOSING = new Response.Failure(
             ErrorCode.UNAVAILABLE, "the cluster is closing for its successor; see `stillframe status`");
 
+    private final int nodeId;
     private final ReplicaTable replicas;
     private volatile boolean closed;
+    private volatile Response.@Nullable Failure barred;
     private volatile boolean shut;
 
-    public Door(ReplicaTable replicas) {
+    public Door(int nodeId, ReplicaTable replicas) {
+        this.nodeId = nodeId;
         this.replicas = replicas;
     }
 
@@ -40,21 +45,30 @@ public final class Door {
         shut = RoleKind.of(notice).isShut();
     }
 
+    /** Refuses clients for the node's own reason, or with null no longer. */
+    public void bar(@Nullable String reason) {
+        barred = reason == null ? null : new Response.Failure(ErrorCode.UNAVAILABLE, reason);
+    }
+
     /** A range that has the fence decides for itself, so that a retry still gets its result. */
-    public Response.@Nullable Failure refusalOf(Request.Attempt attempt) {
+    public @Nullable Response refusalOf(Request.Attempt attempt) {
         Key key = attempt.routingKey();
-        Replica replica = closed ? replicas.floor(key) : null;
-        RangeShape shape = replica == null ? null : replica.view().shape();
-        if (shape == null || !shape.span().contains(key)) {
+        Response.Failure ofNode = refusalOfNode();
+        Replica replica = ofNode == null ? null : replicas.floor(key);
+        ReplicaView view = replica == null ? null : replica.view();
+        if (view == null || !view.shape().span().contains(key)) {
             return null;
         }
-        Response.Failure own = shape.fences().refusalOf(key, Request.LATEST);
-        return own != null && FailureKind.isPausedOrClosed(own) ? null : CLOSING;
+        if (view.leader() != nodeId && view.leader() != RangeDescriptor.NO_NODE) {
+            return new Response.Redirect(view.route());
+        }
+        Response.Failure own = view.shape().fences().refusalOf(key, Request.LATEST);
+        return own != null && FailureKind.isPausedOrClosed(own) ? null : ofNode;
     }
 
     /** Whether a client may not read the key's newest version. */
     boolean hides(Fences fences, Key key) {
-        return closed || fences.hide(key, Request.LATEST);
+        return refusalOfNode() != null || fences.hide(key, Request.LATEST);
     }
 
     Response.@Nullable Failure refusalOf(Fences fences, Key key, long asOf) {
@@ -76,9 +90,11 @@ public final class Door {
         if (ofPresent != null && FailureKind.isPausedOrClosed(ofPresent)) {
             return ofPresent;
         }
-        if (closed) {
-            return CLOSING;
-        }
-        return shut ? ofPresent : null;
+        Response.Failure ofNode = refusalOfNode();
+        return ofNode != null || !shut ? ofNode : ofPresent;
+    }
+
+    private Response.@Nullable Failure refusalOfNode() {
+        return closed ? CLOSING : barred;
     }
 }
