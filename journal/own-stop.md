@@ -17,7 +17,20 @@ After a failback or a `reopen`, the old claim is still there, and must not stop 
 | **That, or a claim that was not there at the first look after the reopening** | |
 
 All were reasoned. The first look is within 250 ms, and its result is a row of the metadata group. A share that is not mounted has no claims, and the old one would later seem new. So the row has the collection's id.
-One gap is left: a claim of an old fork that is made before that first look succeeds is taken for an old one. Declaring again ends it.
+`reopen` takes that look before it opens. One gap is left: if the collection is out of reach then, a claim of an old fork that is made before the first look succeeds is taken for an old one. Declaring again ends it.
+
+That rule alone let [a late claim](bugs/late-claim-closes-the-source.md) close a source after the way back. So no claim counts whose fork is before the cluster's last birth.
+
+## When the metadata leader cannot look
+
+In 0.8.0 only it looked, so a source served on without a metadata majority, and for the first moments after a start. That start is the usual case.
+
+| Option | Verdict |
+|---|---|
+| Every node looks every 10 s | Sixty times the requests, for nothing on almost every day |
+| **A node looks as it starts, and when the leader does not say that it has read every collection** | It asks the leader every 10 s. The collections and the dismissed claims come with the settings |
+
+A node that finds a claim shuts only its own door, and looks on. Closing the cluster stays the leader's commit.
 
 The same times show a later successor that a rival's claim has had its day, so failing over a second time needs no `--take-over`.
 
@@ -28,6 +41,6 @@ Such a client stays while any node of its own cluster answers. A closed cluster 
 ## What it is not
 
 It is no lease. A source that cannot reach the collection serves on. Requiring the collection for service would make every outage of the bucket an outage of payments.
-For the same reason a restarted cluster does not wait for its first look.
+For the same reason a node that starts waits for its first look for 5 s at most, and not at all beside a leader that has been watching.
 
 The fault test used to declare its second cluster beside the running source, to read the answer. It now takes a declaration back, which gives the same answer.

@@ -1,5 +1,6 @@
 package io.stillframe.cli;
 
+import io.stillframe.backup.switchover.Reopening;
 import io.stillframe.backup.switchover.Switchover;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
@@ -10,6 +11,7 @@ import io.stillframe.net.Tls;
 import io.stillframe.protocol.Call;
 import io.stillframe.protocol.Directive;
 import io.stillframe.protocol.ErrorCode;
+import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.rpc.CallAttempts;
 import io.stillframe.rpc.RpcCaller;
@@ -131,6 +133,10 @@ final class Remote implements AutoCloseable {
 
     Switchover.Result switchOver(List<String> to, Consumer<Switchover.Step> onStep) {
         return Futures.await(Switchover.run(environment, loop, addresses, to, onStep));
+    }
+
+    void requireShut(FindSuccessor.Successor successor) {
+        Futures.await(Reopening.requireShut(environment, loop, successor));
     }
 
     AsyncClient client() {

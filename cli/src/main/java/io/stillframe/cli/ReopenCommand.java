@@ -1,6 +1,7 @@
 package io.stillframe.cli;
 
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.protocol.FindSuccessor;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -10,6 +11,10 @@ import picocli.CommandLine.Command;
 final class ReopenCommand extends ClusterAction {
     @Override
     void run() {
+        FindSuccessor.Successor successor = cluster().call(new FindSuccessor()).successor();
+        if (successor != null) {
+            cluster().requireShut(successor);
+        }
         RecoveryCalls.Reopened reopened = cluster().call(new RecoveryCalls.Reopen());
         answer(
                 reopened,

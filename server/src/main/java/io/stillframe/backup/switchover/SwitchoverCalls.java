@@ -31,6 +31,7 @@ final class SwitchoverCalls {
      * @param requestsPerSecond of all its nodes
      * @param ranges {@linkplain io.stillframe.archive.format.RangeStarts#pack packed}
      * @param checksCollections whether it knows {@link CheckCollections}
+     * @param mayOpen whether it is a standby that a switchover is relaying to, or that is being opened
      */
     record Site(
             Successor self,
@@ -45,7 +46,8 @@ final class SwitchoverCalls {
             long requestsPerSecond,
             Key ranges,
             Estate estate,
-            boolean checksCollections) {
+            boolean checksCollections,
+            boolean mayOpen) {
         String id() {
             return self.clusterId();
         }

@@ -159,7 +159,8 @@ public final class SwitchoverService {
                     live.stream().mapToLong(NodeStatus::requestsPerSecond).sum(),
                     RestoreRanges.startsIn(term.leader()).pack(),
                     estate,
-                    term.cluster().has(Feature.COLLECTION_CHECKS));
+                    term.cluster().has(Feature.COLLECTION_CHECKS),
+ arrivals.holdsPause());
         });
     }
 
