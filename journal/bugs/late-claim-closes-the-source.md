@@ -6,6 +6,6 @@
 
 **Cause.** A declaration gave up after 5 s, but its work stayed queued. And any claim that was new since the first look counted, whatever its fork.
 
-**Fix.** A claim counts only if its fork is after the cluster's last birth. Work that `Archives.callWithin` has given up neither begins nor writes. A request that is already on its way can still land.
+**Fix.** A claim counts only if its fork is after the cluster's last birth. Work that `Archives.callWithin` has given up makes no further request, which also holds for a schedule's take-over. One that is on its way can still land. A declaration that went ahead without its claim makes it later, while the cluster still serves as that successor and its metadata leader lasts.
 
-**Tests.** `ClaimsTest.oneThatArrivesAfterTheWayBackStopsNothing` and `aDeclarationThatHasTimedOutWritesNoClaimLater`.
+**Tests.** `ClaimsTest.oneThatArrivesAfterTheWayBackStopsNothing`, `aDeclarationThatHasTimedOutWritesNoClaimLater` and the two after it.

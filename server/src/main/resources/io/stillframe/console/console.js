@@ -99,7 +99,7 @@ function lastDrill({ drill }) {
   if (!drill.last) return drill.running ? "running" : "none yet";
   const { error, proved_share, estimated_restore_seconds: estimate } = drill.last;
   const found = error ?? `proved ${Number((100 * proved_share).toPrecision(3))}%${estimate == null ? "" : `; a restore takes about ${duration(estimate)}`}`;
-  return element("span", "", error ? badge("failed", "failed") : badge("passed", "complete"), " ", time(drill.ended_at), `: ${found}`);
+  return element("span", "", error ? badge("failed", "failed") : badge("complete", "passed"), " ", time(drill.ended_at), `: ${found}`);
 }
 
 function drawBackups(backups) {
@@ -116,13 +116,13 @@ function drawBackups(backups) {
     Note: (job) => job.error ?? (job.waiting_for && `waits for ${job.waiting_for}`),
   }));
   fill("schedules", table(backups?.schedules ?? [], backups ? "No schedules." : ADMINS_ONLY, {
-    Schedule: (schedule) => schedule.schedule,
+    Schedule: ({ schedule, paused }) => (paused ? `${schedule}, paused` : schedule),
     Full: ({ full, borrowed }) => (borrowed ? `${full}; borrows cluster ${borrowed.cluster} as of ${time(borrowed.as_of)}` : full),
     Incremental: (schedule) => (schedule.continuous ? "continuous" : schedule.incremental),
     Keeps: keeps,
     "Last success": (schedule) => time(schedule.last_success),
-    Lag: (schedule) => (schedule.lag_seconds == null ? null : duration(schedule.lag_seconds)),
-    Copy: ({ copy }) => copy && `${copy.uri}: ${copy.trouble ?? `${duration(copy.lag_seconds)} behind`}`,
+    Lag: (schedule) => (schedule.paused || schedule.lag_seconds == null ? null : duration(schedule.lag_seconds)),
+    Copy: ({ copy }) => copy && `${copy.uri}: ${copy.trouble ?? (Number(copy.as_of) ? `${duration(copy.lag_seconds)} behind` : "nothing copied yet")}`,
     "Last drill": lastDrill,
     Missed: (schedule) => schedule.missed,
   }));

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.format.SuccessorClaims;
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleOptions;
+import io.stillframe.protocol.Json;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -38,6 +42,30 @@ class ClaimsTest extends FailoverFixture {
 
         pass(25);
         assertThat(claims().newestAfter(0).number()).isZero();
+    }
+
+    @Test
+    void norDoesATakeOverOfTheBackups() {
+        next.nodes.forEach(node -> node.hang("backup-coordinator"));
+        ScheduleCalls.AddSchedule add = new ScheduleCalls.AddSchedule(
+                7, TestCluster.URI, true, ScheduleOptions.DEFAULTS.with(Json.MAPPER.createObjectNode().put("full", "@daily")), true);
+        assertThatThrownBy(() -> next.await(() -> next.client.call(add, Duration.ofMinutes(1))))
+                .hasMessageContaining("did not finish");
+        next.nodes.forEach(TestNode::release);
+
+        pass(5);
+        cluster.completed(cluster.startIncremental());
+    }
+
+    @Test
+    void aSuccessorThatWasDeclaredDuringAnOutageClaimsAfterIt() {
+        beginOutage();
+        next.call(new RecoveryCalls.DeclareSuccessor(false, true));
+        pass(25);
+        endOutage();
+
+        pass(25);
+        assertThat(serves(cluster)).isFalse();
     }
 
     @Test

@@ -42,6 +42,9 @@ final class SuccessorDesk {
     private final JobStore store;
     private final Ledger ledger;
 
+    /** Whether this term has taken a declaration that the collection has not. */
+    private boolean isClaimOwed;
+
     SuccessorDesk(Term term, JobStore store, Ledger ledger) {
         this.term = term;
         this.store = store;
@@ -51,6 +54,15 @@ final class SuccessorDesk {
     void open() {
         term.leader().handle(FindOrigin.class, _ -> completedFuture(findOrigin()));
         term.leader().handle(RecoveryCalls.DeclareSuccessor.class, this::declare);
+        term.leader().repeat(SuccessorWatch.PERIOD, this::makeOwedClaim);
+    }
+
+    /** The former cluster may run on, and stops only for a claim. Any rival's does as well, so it replaces none. */
+    private void makeOwedClaim() {
+        Source row = foreignSource();
+        if (isClaimOwed && row != null && row.successor() && ledger.role() instanceof ClusterRole.Serving) {
+            claim(row, new RecoveryCalls.DeclareSuccessor(false));
+        }
     }
 
     /** A cluster that has been succeeded itself leads no client to it. */
@@ -123,11 +135,10 @@ final class SuccessorDesk {
         List<String> rivals = new CopyOnWriteArrayList<>();
         CompletableFuture<Optional<String>> claimed = collection == null
                 ? Futures.failed(ErrorCode.ERR, "the collection that was restored is no longer on record")
-                : term.archives().callWithin(CLAIM_TIMEOUT, "the claim", collection, (archive, patience) -> {
+                : term.archives().callWithin(CLAIM_TIMEOUT, "the claim", collection, archive -> {
                     requireRestored(archive, collection, row.restoredFrom());
                     SuccessorClaims.Claim standing = archive.successorClaims(row.restoredFrom())
                             .change(present -> {
-                                patience.require();
                                 if (call.undo()) {
                                     return Optional.of(SuccessorClaims.Claim.NONE)
                                             .filter(_ -> own.equals(present.successor()));
@@ -143,7 +154,10 @@ final class SuccessorDesk {
                             });
                     return Optional.ofNullable(standing.successor());
                 });
-        return claimed.thenApply(successor -> successor.filter(not(own::equals)))
+        return claimed.thenApply(successor -> {
+                    isClaimOwed = false;
+                    return successor.filter(not(own::equals));
+                })
                 .exceptionally(failure -> {
                     if (!call.undo() && !call.takeOver()) {
                         throw new StillframeException(
@@ -152,6 +166,7 @@ final class SuccessorDesk {
                                         .formatted(Trouble.of(failure).reason()));
                     }
                     LOG.warn("The collection could not be told about the succession: {}", Futures.messageOf(failure));
+                    isClaimOwed = !call.undo();
                     return Optional.empty();
                 })
                 .thenCompose(refusing -> rivals.isEmpty() || !call.takeOver() || call.undo()

@@ -425,8 +425,8 @@ final class ScheduleDesk {
     }
 
     private <T> CompletableFuture<T> visit(Location location, Function<Archive, T> work, ErrorCode onOutage) {
-        CompletableFuture<T> answer = term.archives().call(location, work);
-        return Futures.withTimeout(term.cluster().loop(), answer, CHECK_TIMEOUT, "checking " + location.uri())
+        return term.archives()
+                .callWithin(CHECK_TIMEOUT, "checking " + location.uri(), location, work)
                 .exceptionally(failure -> {
                     Trouble trouble = Trouble.of(failure);
                     throw new StillframeException(trouble.fatal() ? ErrorCode.ERR : onOutage, trouble.reason());

@@ -10,7 +10,6 @@ import io.stillframe.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -44,14 +43,12 @@ public record Archives(
         });
     }
 
-    /** The same with a timeout, after which the work does not begin, and writes nothing if it heeds its {@link Patience}. */
+    /** The same with a timeout, after which the work begins no request to the collection. One that is on its way may still land. */
     public <T> CompletableFuture<T> callWithin(
-            Duration timeout, String what, Location location, BiFunction<Archive, Patience, T> work) {
+            Duration timeout, String what, Location location, Function<Archive, T> work) {
         Patience patience = new Patience();
-        CompletableFuture<T> answer = call(location, archive -> {
-            patience.require();
-            return work.apply(archive, patience);
-        });
+        CompletableFuture<T> answer =
+                new Archives(threads, destinations.andThen(patience::limit), keys).call(location, work);
         return Futures.withTimeout(loop(), answer, timeout, what).whenComplete((_, _) -> patience.end());
     }
 

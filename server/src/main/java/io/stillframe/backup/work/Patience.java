@@ -1,16 +1,27 @@
 package io.stillframe.backup.work;
 
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Destination;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 
-/** Tells work on a collection whether anybody still waits for it. Work that is given up may run hours later, when its write would be wrong. */
-public final class Patience {
+/** Cuts work off from its collection once nobody waits for it. It may run hours later, when its writes would be wrong. */
+final class Patience {
     private volatile boolean ended;
 
-    /** Call it just before each write. */
-    public void require() {
-        if (ended) {
-            throw ArchiveException.refused("the work has been given up");
-        }
+    /** A proxy also covers every method that a destination may gain. */
+    Destination limit(Destination destination) {
+        return (Destination) Proxy.newProxyInstance(
+                Destination.class.getClassLoader(), new Class<?>[] {Destination.class}, (_, method, arguments) -> {
+                    if (ended && !method.getName().equals("close")) {
+                        throw ArchiveException.refused("the work has been given up");
+                    }
+                    try {
+                        return method.invoke(destination, arguments);
+                    } catch (InvocationTargetException failure) {
+                        throw failure.getCause();
+                    }
+                });
     }
 
     void end() {
