@@ -52,7 +52,14 @@ record Attachment(
                 new EarlyDeletes(formerTime),
                 owner);
         return new Attachment(
-                pin, data, control, dispatcher, new SnapshotClock(dispatcher), new KnownBirth(dispatcher), formerTime, options.addresses());
+                pin,
+                data,
+                control,
+                dispatcher,
+                new SnapshotClock(dispatcher),
+                new KnownBirth(dispatcher),
+                formerTime,
+                options.addresses());
     }
 
     /** Refuses a timestamp that may name a moment of a former cluster. This one held other data then, or none. */

@@ -29,7 +29,8 @@ final class KnownBirth {
         long nowNanos = dispatcher.loop.nanoTime();
         if (nowNanos - nextNanos >= 0) {
             nextNanos = nowNanos + PERIOD_NANOS;
-            dispatcher.loop.execute(() -> dispatcher.nodes.askAside(new FindBirth()).thenAccept(reply -> at = Math.max(at, reply.at())));
+            dispatcher.loop.execute(() ->
+                    dispatcher.nodes.askAside(new FindBirth()).thenAccept(reply -> at = Math.max(at, reply.at())));
         }
     }
 }

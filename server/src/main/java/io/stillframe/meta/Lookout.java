@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceSince the same, or the last {@code reopen}. A claim of an earlier fork counts only if it is new since then
  */
 public record Lookout(long bornAt, long sourceSince, List<Place> places) {
-    /** @param dismissed null until a look has succeeded since {@code sourceSince} */
+    /** One collection. Nothing is dismissed there until a look has succeeded since {@code sourceSince}. */
     public record Place(String uri, @Nullable Dismissed dismissed) {}
 
     /**

@@ -74,7 +74,8 @@ public record Settings(
     }
 
     public Settings withUsers(SortedMap<String, User> next) {
-        return new Settings(version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), branches, fence, lookout);
+        return new Settings(
+                version + 1, changed, borrowed, Collections.unmodifiableSortedMap(next), branches, fence, lookout);
     }
 
     public Settings with(Branches next) {

@@ -48,7 +48,11 @@ class ClaimsTest extends FailoverFixture {
     void norDoesATakeOverOfTheBackups() {
         next.nodes.forEach(node -> node.hang("backup-coordinator"));
         ScheduleCalls.AddSchedule add = new ScheduleCalls.AddSchedule(
-                7, TestCluster.URI, true, ScheduleOptions.DEFAULTS.with(Json.MAPPER.createObjectNode().put("full", "@daily")), true);
+                7,
+                TestCluster.URI,
+                true,
+                ScheduleOptions.DEFAULTS.with(Json.MAPPER.createObjectNode().put("full", "@daily")),
+                true);
         assertThatThrownBy(() -> next.await(() -> next.client.call(add, Duration.ofMinutes(1))))
                 .hasMessageContaining("did not finish");
         next.nodes.forEach(TestNode::release);

@@ -114,7 +114,7 @@ class EarlierClientsTest extends ClusterFixture {
         long job = new SwitchoverCommand(simulator).run(cluster, standby).standbyJob();
         if (thatIsOpen) {
             standby.nodes.forEach(node -> node.destinations = _ -> new MemoryDestination());
-            standby.nodes.forEach(TestNode::cutPower);
+            standby.nodes.forEach(node -> node.process().kill());
             standby.nodes.forEach(TestNode::start);
         }
         cluster.completed(cluster.call(new JobCalls.PromoteJob(job, true)));

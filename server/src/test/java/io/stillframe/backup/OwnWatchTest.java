@@ -47,7 +47,8 @@ class OwnWatchTest extends RepairFixture {
         cluster.nodes.forEach(TestNode::release);
         pass(5);
 
-        assertThat(answers.stream().filter(Response.Values.class::isInstance).count()).isZero();
+        assertThat(answers.stream().filter(Response.Values.class::isInstance).count())
+                .isZero();
         assertThat(cluster.status().role().name()).isEqualTo("closed");
     }
 

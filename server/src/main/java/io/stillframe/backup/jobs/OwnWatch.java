@@ -136,7 +136,8 @@ public final class OwnWatch implements AutoCloseable {
                         archive -> Optional.ofNullable(ClaimLook.at(archive, own, place)))
                 .thenAccept(news -> {
                     // A share that is not mounted has no claims.
-                    boolean saysNothing = news.filter(seen -> seen.collectionId() == null).isPresent();
+                    boolean saysNothing =
+                            news.filter(seen -> seen.collectionId() == null).isPresent();
                     if (lookout == null || lookout.sourceSince() != asked.sourceSince()) {
                         return;
                     }

@@ -111,7 +111,9 @@ final class SuccessorWatch {
             forNodes = null;
         }
         Lookout wanted = forNodes == null || forNodes.places().isEmpty() ? null : forNodes;
-        if (telling.isDone() && !Objects.equals(wanted, told.lookout()) && term.cluster().has(Feature.CLUSTER_ROLES)) {
+        if (telling.isDone()
+                && !Objects.equals(wanted, told.lookout())
+                && term.cluster().has(Feature.CLUSTER_ROLES)) {
             telling = term.leader().changeSettings(settings -> settings.withLookout(wanted));
         }
     }

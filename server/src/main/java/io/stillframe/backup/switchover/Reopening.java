@@ -38,7 +38,9 @@ public final class Reopening {
         if (successor.standby() == null && successor.closedFor() == null && successor.birth() != null) {
             throw Switchover.refusal(
                     "nothing was opened, because cluster %s serves at %s. Repeat `stillframe switchover` and then switch back or, to give its writes up, stop it first"
-                            .formatted(successor.id(), String.join(",", successor.self().addresses())));
+                            .formatted(
+                                    successor.id(),
+                                    String.join(",", successor.self().addresses())));
         }
     }
 }

@@ -160,7 +160,7 @@ public final class SwitchoverService {
                     RestoreRanges.startsIn(term.leader()).pack(),
                     estate,
                     term.cluster().has(Feature.COLLECTION_CHECKS),
- arrivals.holdsPause());
+                    arrivals.holdsPause());
         });
     }
 

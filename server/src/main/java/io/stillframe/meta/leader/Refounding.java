@@ -71,7 +71,13 @@ public final class Refounding {
         SortedMap<String, User> users = new TreeMap<>(found.users());
         users.replaceAll((_, user) -> user.suspend());
         return new Settings(
-                found.version() + ID_MARGIN, found.changed(), found.borrowed(), users, found.branches(), found.fence(), found.lookout());
+                found.version() + ID_MARGIN,
+                found.changed(),
+                found.borrowed(),
+                users,
+                found.branches(),
+                found.fence(),
+                found.lookout());
     }
 
     private static <T> T read(Map<String, byte[]> rows, String name, Class<T> type, T otherwise) {

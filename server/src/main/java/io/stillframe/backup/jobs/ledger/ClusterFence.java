@@ -6,6 +6,7 @@ import io.stillframe.backup.jobs.ledger.ClusterRole.Change;
 import io.stillframe.backup.jobs.state.Job;
 import io.stillframe.backup.jobs.state.JobStore;
 import io.stillframe.backup.jobs.state.Phase;
+import io.stillframe.backup.jobs.state.RestorePlan;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.restore.SpanWalk;
@@ -192,11 +193,12 @@ public final class ClusterFence {
         return change(false, null, closed, term.leader().changes());
     }
 
-    /** Behind the gate a cluster stays shut anyway. */
+    /** Behind the gate a cluster stays shut anyway. A job that is refused before its first round leaves the keys as they were. */
     private boolean isErasedBy(Job restore) {
         boolean isAwaited = earlierClients.mayBeSentHere()
                 && restore.order().mode() == RestoreMode.FOLLOW
-                && restore.sourceCluster() != null
+                && restore.plan() instanceof RestorePlan
+                && restore.following().rounds() > 0
                 && !gated.getAsBoolean();
         return (restore.order().hasRejoined() || isAwaited) && !restore.succeeds() && !restore.isOutcomeUnknown();
     }
