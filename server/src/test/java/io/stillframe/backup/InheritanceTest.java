@@ -95,6 +95,22 @@ class InheritanceTest extends PairFixture {
     }
 
     @Test
+    void aStandbyThatIsClosedByACancelKeepsWhatWasSetOnIt() {
+        schedule(a, URI, CONTINUOUS);
+        b.set(RETENTION, "20h");
+        b.call(user("ann", false));
+        long job = follow(b, a).job();
+        cutOffAt(Step.OPENING, () -> {});
+        b.ended(b.call(new JobCalls.CancelJob(job)));
+        a.call(new RecoveryCalls.Reopen());
+
+        promote(b, follow(b, a).job());
+
+        assertThat(setting(b, RETENTION)).isEqualTo("20h");
+        assertThat(usersWithRights(b)).containsExactly("ann");
+    }
+
+    @Test
     void aScheduleThatTheSuccessorHasDroppedStaysAway() {
         schedule(a, URI, CONTINUOUS);
         schedule(a, "/abandoned", CONTINUOUS);

@@ -77,12 +77,11 @@ public final class Inheritance {
 
     /** Call it as the term begins, before any job's step. Version 0.8.0 made standbys of former sources that had not stood down. */
     public void start() {
-        if (ledger.clusterFence().isClosed()
-                && store.unfinished().stream()
-                        .anyMatch(job -> job.order().restoresAllKeys()
-                                && job.order().mode() == RestoreMode.FOLLOW
-                                && job.phase().isSteerable())) {
-            standDown(() -> false);
+        if (store.unfinished().stream()
+                .anyMatch(job -> job.order().restoresAllKeys()
+                        && job.order().mode() == RestoreMode.FOLLOW
+                        && job.phase().isSteerable())) {
+            standDownOnce(ledger.clusterFence().isClosed(), () -> false);
         }
     }
 
@@ -109,7 +108,7 @@ public final class Inheritance {
         expect(restore, source);
         // A standby may be of another size than its source. Any other needs the settings that shape ranges before it
         // makes them.
-        return (isClosed || hasBeenSource() ? standDown(isStopped) : CompletableFuture.allOf())
+        return standDownOnce(isClosed || hasBeenSource(), isStopped)
                 .thenCompose(_ -> follows || source == null || isStopped.getAsBoolean()
                         ? CompletableFuture.allOf()
                         : takeSettings(source, name -> !name.startsWith(RESTORE_SETTINGS), false));
@@ -121,22 +120,28 @@ public final class Inheritance {
                 || store.all().stream().anyMatch(job -> job.kind().isBackup() && job.succeeds());
     }
 
-    /**
-     * For a source that becomes a standby. Its configuration stays in force, but none of it is its own any more. A repeat does nothing,
-     * so what an operator sets afterwards stays.
-     */
-    public CompletableFuture<?> standDown(BooleanSupplier isStopped) {
-        StoodDown row = new StoodDown(
-                Math.max(ledger.forks().bornAt(), ledger.clusterFence().reopenedAt()));
-        if (row.equals(stoodDown.get(KEY))) {
+    /** What an operator sets afterwards stays, also if the job is cancelled and started anew. */
+    private CompletableFuture<?> standDownOnce(boolean wasSource, BooleanSupplier isStopped) {
+        if (mark().equals(stoodDown.get(KEY))) {
             return CompletableFuture.allOf();
         }
+        return wasSource ? standDown(isStopped) : note(stoodDown, KEY, mark()).commit();
+    }
+
+    /** For a source that becomes a standby. Its configuration stays in force, but none of it is its own any more. */
+    public CompletableFuture<?> standDown(BooleanSupplier isStopped) {
+        StoodDown mark = mark();
         return CompletableFuture.allOf(leader.changeSettings(Settings::disowned), users.doubt())
                 .thenRun(() -> {
-                    if (!isStopped.getAsBoolean() && !row.equals(stoodDown.get(KEY))) {
-                        schedules.standDown(note(stoodDown, KEY, row)).commit();
+                    if (!isStopped.getAsBoolean() && mark.equals(mark())) {
+                        schedules.standDown(note(stoodDown, KEY, mark)).commit();
                     }
                 });
+    }
+
+    private StoodDown mark() {
+        return new StoodDown(
+                Math.max(ledger.forks().bornAt(), ledger.clusterFence().reopenedAt()));
     }
 
     /** Notes what the restore's cluster inherits once it is complete. */
