@@ -1,5 +1,7 @@
 # Transactions that a reconnecting library cuts
 
+0.8.1 [changed how long it remembers, and whom it guards](remembering-ended-transactions.md).
+
 ## The problem
 
 Lettuce, ioredis and node-redis replace a broken connection silently, and go on. On real processes of 0.7.1, ioredis ran `EXEC` without its `WATCH`, and a balance of 150 became 90.

@@ -1,0 +1,64 @@
+# Remembering Redis transactions that have ended
+
+## The problem
+
+[The guard](cut-transactions.md) of 0.8.0 forgot a transaction one second after the socket had taken its reply. It took a later transaction, and a graceful stop, for proof that the reply had
+arrived. It knew four libraries, let the rest of a transaction through at its limits, and kept its hashes outside every budget. Testers made [a bug](bugs/exec-is-sent-again-after-the-guard-has-forgotten-it.md) of each.
+
+The rule had to be turned round: keep a transaction until its client has shown that it has the reply, or for the promised minute.
+
+## What shows that a reply has arrived
+
+Almost nothing. A later command may have been pipelined. The kernel's acknowledgement, and a close, may come from a proxy. Only `QUIT` after the reply counts, since such a client does not come back.
+So a node must keep every transaction of a minute, which can be millions.
+
+| Option | Why it lost |
+|---|---|
+| Keep the lists of hashes for a minute, and send them with each answer | A node with 70 transactions a second passes 4,096 hashes, and would have every new connection refused |
+| An exact table, which new connections ask | 16 to 32 bytes a write, and at its limit everything is refused at once |
+| Refuse each plain write that equals one of a recent `MULTI` | `INCR counter` is often both. Its connection would lose 5 s |
+| Hand a stopping node's memory to one other node | A lone node has none, and a rolling restart must hand it on |
+| Guard connections without a name too | `redis-cli`, scripts and old libraries would be one sender, and each one's forgotten `WATCH` would fail the others |
+| **Bloom filters of a fixed size, which new connections ask** | |
+
+Only the last was built.
+
+## The design
+
+- A *print* is a 64-bit hash of what a library would send again: each write of a `MULTI`, and all writes of a watched one with each smaller number of `WATCH` commands.
+- A node keeps one filter for each 10 s, seven in all. A crowded filter claims more, and misses nothing. So the limit needs no code of its own.
+- Its note says for a minute that such transactions have ended there. A new connection's first write, or first `EXEC` that could lack a `WATCH`, is looked up at the nodes with such a note. One that cannot be asked counts as a match.
+- An `EXEC` that matches gets `UNKNOWN`. A plain write that matches is only held for a second, while the node reads on. The tail of an ended `MULTI` brings its `EXEC` without waiting for a reply, and an innocent write does not.
+- A stopping node folds its filters into one of at most 1 MiB, which goes to the keepers' disks with its last note. So a rolling restart refuses nobody.
+- The short lists of 0.8.0 stay. They refuse at once where a connection has just broken, and are all that a node of 0.8.0 can ask for. The rest waits for the upgrade to be final, except at the same node.
+- Every library that names itself is guarded, but for Jedis and redis-py. Unknown names count as one sender, so that they cannot fill the notes.
+- Filters, suspicions and keepers' copies take at most 5% of the `commands` budget. Watches that do not fit make the suspicion unlimited.
+
+A cluster that has just taken another's place has none of that one's notes, and suspects anything for a minute. A switchover carries the topics over during its pause, which spares the libraries that had no transaction.
+No transaction begins behind a cluster's fence, so those topics are complete.
+
+## Cost
+
+@COST@
+
+| Who | Pays |
+|---|---|
+| A node's first `MULTI` of a library in a minute | One round trip and a sync at the keepers |
+| A new connection's first write, or first `EXEC` without a `WATCH` | One more round trip, if other nodes had such transactions of its library within a minute |
+| The same, if that write is also in a recent `MULTI`, or such a node has died | 1 s. Over 1 MiB of pipeline behind it gets 5 s of refusals |
+| A first `EXEC` without a `WATCH`, with the very writes of a recent watched one, or after the death of a node that had any | `UNKNOWN`, once for each connection |
+| New connections in the minute after a restore or a promotion | One refused `EXEC`, and 5 s of refused writes |
+| A switchover | Two calls beside its last pass, which it awaits for at most 1 s |
+
+## What it misses
+
+- A library without a name, and one that comes back after over a minute.
+- The tail of an ended `MULTI` whose `EXEC` arrives over a second after its first write.
+- A transaction without a `WATCH` that is sent again whole. That is [a repeated write](write-deadlines.md).
+- A program that drops its connection inside a `WATCH` still gets the first `EXEC` of others refused, if that key changes or over 256 keys are so left. Those bytes are exactly a cut's.
+
+## Tests
+
+`CutTransactionTest`, `CutBySuccessionTest` and `TrailsTest`. In the `redis` scenario, `LibraryUser` sends a watched transaction again up to 6 s after its reply.
+
+@LIBS@
