@@ -39,7 +39,16 @@ No transaction begins behind a cluster's fence, so those topics are complete.
 
 ## Cost
 
-@COST@
+One node on three shared cores ran pipelined transactions of two `SET`s from four connections. The table has the node's CPU time for each, as the median and the range of six rounds of 40,000.
+Jedis has no guard, so its row shows the noise.
+
+| Library's name | `MULTI`: 0.8.0 | Now | With `WATCH`: 0.8.0 | Now |
+|---|--:|--:|--:|--:|
+| Jedis | 24 µs (22–35) | 25 µs (23–31) | 38 µs (31–54) | 34 µs (31–37) |
+| ioredis | 24 µs (22–34) | 24 µs (23–30) | 48 µs (38–60) | 44 µs (40–50) |
+| Lettuce | 26 µs (20–37) | 26 µs (25–31) | 47 µs (34–52) | 41 µs (38–43) |
+
+Three of 0.8.0's rounds ran on a busier machine. Against its quiet three alone, a guarded transaction costs 2 to 6 µs more, and an unguarded one up to 3. Commands outside transactions do next to no new work.
 
 | Who | Pays |
 |---|---|
@@ -54,6 +63,7 @@ No transaction begins behind a cluster's fence, so those topics are complete.
 
 - A library without a name, and one that comes back after over a minute.
 - The tail of an ended `MULTI` whose `EXEC` arrives over a second after its first write.
+- One that begins at a successor, and goes on at a former source that an operator has reopened.
 - A transaction without a `WATCH` that is sent again whole. That is [a repeated write](write-deadlines.md).
 - A program that drops its connection inside a `WATCH` still gets the first `EXEC` of others refused, if that key changes or over 256 keys are so left. Those bytes are exactly a cut's.
 
@@ -61,4 +71,12 @@ No transaction begins behind a cluster's fence, so those topics are complete.
 
 `CutTransactionTest`, `CutBySuccessionTest` and `TrailsTest`. In the `redis` scenario, `LibraryUser` sends a watched transaction again up to 6 s after its reply.
 
-@LIBS@
+The real Lettuce, ioredis, node-redis, GLIDE, Jedis and redis-py ran watched counters and transfers for 40 s on three nodes. A balancer lost the replies to one `EXEC` in 50, and broke that connection 2.5 s later.
+
+| Release | Lost updates: ioredis, Lettuce, the others | Money made by half a transfer |
+|---|---|--:|
+| 0.8.0 | 610, 460, 0 | 5 |
+| With this design | 0, 0, 0 | 0 |
+
+With no fault, and mostly a connection for each transaction or plain write, none of them got an error. With five random breaks a second and a restart, nothing was lost either, where 0.8.0 lost an update of GLIDE's.
+But there, as on 0.8.0, workers that answered each `UNKNOWN` with a new connection committed hardly anything, since each inherited a cut watch of a busy key. A retry on the same connection passes.

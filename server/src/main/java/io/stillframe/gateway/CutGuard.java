@@ -291,7 +291,7 @@ final class CutGuard {
         }
         Lookahead begun = new Lookahead(cuts, loop);
         lookahead = begun;
-        return matches.thenComposeAsync(match -> match ? begun.findsStrayEnd() : begun.cancel(), loop);
+        return matches.thenComposeAsync(begun::judge, loop);
     }
 
     private void end(boolean isRefused) {

@@ -21,19 +21,18 @@ final class Lookahead {
     private final CompletableFuture<Boolean> found = new CompletableFuture<>();
     private boolean insideRequest;
 
+    /** The wait begins now, beside the search for the write's print. */
     Lookahead(Cuts cuts, Executor loop) {
         this.cuts = cuts;
         this.loop = loop;
-    }
-
-    /** Begins the wait. It gives true also if it cannot tell. */
-    CompletableFuture<Boolean> findsStrayEnd() {
         step(STEPS);
-        return found;
     }
 
-    /** The write has turned out to be no repeat, whatever follows it. */
-    CompletableFuture<Boolean> cancel() {
+    /** Whether the write may belong to a MULTI. That is so also if it cannot tell. */
+    CompletableFuture<Boolean> judge(boolean hasPrint) {
+        if (hasPrint) {
+            return found;
+        }
         found.complete(false);
         return CompletableFuture.completedFuture(false);
     }
