@@ -32,6 +32,9 @@ final class CutGuard {
     /** Each of these casts doubt only on itself. All others count as one, so that names cannot fill the notes. */
     private static final List<String> TOLD_APART = List.of("lettuce", "ioredis", "iovalkey", "node-redis", "glide");
 
+    /** These show their program an error inside MULTI. The others may go on filling it, however long they are refused. */
+    private static final List<String> REPORT_ERRORS = List.of("ioredis", "iovalkey", "node-redis", "glide");
+
     /** It sends each command of a MULTI by itself, so one that comes in one piece is noted as open too. */
     private static final String SENDS_PIECES = "lettuce";
 
@@ -43,13 +46,17 @@ final class CutGuard {
                     + " transaction, and this EXEC may be its rest, so it was not run. If the library had sent it before, that"
                     + " copy may have run. Read the keys, and start again from WATCH or MULTI");
 
-    private static final String CUT_WRITE = "a connection of this client library may have"
-            + " broken inside MULTI, and this write may belong to that. Start the transaction again, or else retry in 5 s";
+    private static final String CUT_WRITE = "a connection of this client library may have broken inside MULTI, and this"
+            + " write may belong to that. Start the transaction again, or else send DISCARD, or retry for up to a minute";
+
+    private static final String AFTER_REFUSED_MULTI =
+            "this connection's MULTI was refused, and this write may belong to it. Send MULTI again, or DISCARD";
 
     private final Cuts cuts;
     private final Executor loop;
     private final String sender;
     private final boolean sendsPieces;
+    private final boolean reportsErrors;
     private final Trails.Trail trail;
     private final Writes writes;
     private final long greetedNanos;
@@ -63,12 +70,19 @@ final class CutGuard {
     private @Nullable Lookahead lookahead;
     private @Nullable Long refusedNanos;
 
+    /** Whether it may still be inside a cut MULTI, as far as its library knows. */
+    private boolean hasRefused;
+
+    /** Some clients are outside a MULTI that got an error, and others go on with it. So writes neither run nor queue. */
+    private @Nullable Long refusedMultiNanos;
+
     private final class Doubt {
         final long era = cuts.era();
         final boolean isSecondTry;
         final Holding suspicion = cuts.newHolding();
         final CompletableFuture<?> inquiry;
         List<Finding.Witness> witnesses = List.of();
+        boolean isBlind;
 
         /** Whether the first write, or the first EXEC, may be a part of a transaction that has ended elsewhere. */
         @Nullable
@@ -83,6 +97,7 @@ final class CutGuard {
                                 if (doubts.get(kind) == this) {
                                     suspicion.set(finding.suspicion());
                                     witnesses = finding.witnesses();
+                                    isBlind = finding.isBlind();
                                 }
                             },
                             loop);
@@ -98,6 +113,7 @@ final class CutGuard {
         this.loop = loop;
         sender = library + (bearer instanceof Bearer.NamedUser(String name) ? " user " + name : " role " + bearer);
         sendsPieces = library.equals(SENDS_PIECES);
+        reportsErrors = REPORT_ERRORS.contains(library);
         trail = cuts.newTrail(sender);
         writes = trail.writes();
         greetedNanos = cuts.nanoTime();
@@ -133,13 +149,28 @@ final class CutGuard {
 
     void expireDoubts() {
         if (hasDoubts() && cuts.nanoTime() - greetedNanos > Cuts.MEMORY.toNanos() && !isRefusing()) {
-            endDoubts();
+            endDoubt(Kind.WATCH);
+            endDoubtOfMulti();
         }
+        if (refusedMultiNanos != null && cuts.nanoTime() - refusedMultiNanos > Cuts.MEMORY.toNanos()) {
+            endsRefusedMulti();
+        }
+    }
+
+    /** Returns whether a MULTI had been refused, and nothing since has shown that its client is outside it. */
+    boolean endsRefusedMulti() {
+        if (refusedMultiNanos == null) {
+            return false;
+        }
+        refusedMultiNanos = null;
+        trail.dropMulti();
+        return true;
     }
 
     void endDoubts() {
         endDoubt(Kind.WATCH);
         endDoubtOfMulti();
+        hasRefused = false;
     }
 
     /** What must complete before the command can be judged, if anything. It is asked again after each. */
@@ -158,10 +189,14 @@ final class CutGuard {
         }
         if (doubt.repeats == null && doubt.era != cuts.era()) {
             doubt = inquire(kind, false);
+        } else if (!inMulti && outlastsRefusal(doubt)) {
+            refusedNanos = null;
+            doubt = inquire(kind, false);
         } else if (doubt.inquiry.isCompletedExceptionally() && !doubt.isSecondTry) {
             doubt = inquire(kind, true);
         }
-        if (doubt.inquiry.isDone() && doubt.repeats == null && (inMulti || command != Command.EXEC)) {
+        boolean isJudged = inMulti || (command != Command.EXEC && cuts.whyShutIn(doubt.era) == null);
+        if (doubt.inquiry.isDone() && doubt.repeats == null && isJudged) {
             doubt.repeats = inMulti ? repeatsMulti(doubt) : repeatsTail(doubt, Writes.hashOf(words));
         }
         CompletableFuture<?> awaited = doubt.repeats == null ? doubt.inquiry : doubt.repeats;
@@ -181,12 +216,20 @@ final class CutGuard {
             trail.onWrite(Writes.hashOf(words));
             return;
         }
+        if (refusedMultiNanos != null) {
+            throw new Refusal(ErrorCode.UNAVAILABLE, AFTER_REFUSED_MULTI);
+        }
         Doubt doubt = doubts.get(Kind.MULTI);
         if (doubt != null) {
+            String whyShut = cuts.whyShutIn(doubt.era);
+            if (whyShut != null) {
+                throw new Refusal(ErrorCode.UNAVAILABLE, whyShut);
+            }
             if (refusedNanos == null && doubt.mayRepeat()) {
                 refusedNanos = cuts.nanoTime();
+                hasRefused = true;
             }
-            if (isRefusing()) {
+            if (isRefusing() || outlastsRefusal(doubt)) {
                 throw new Refusal(ErrorCode.UNAVAILABLE, CUT_WRITE);
             }
             endDoubtOfMulti();
@@ -194,7 +237,7 @@ final class CutGuard {
     }
 
     RedisOperation watch(Transaction transaction, List<Key> keys) {
-        endDoubtOfMulti();
+        onOutsideMulti();
         watchCount++;
         long serial = trail.serial();
         return transaction.watch(
@@ -205,12 +248,11 @@ final class CutGuard {
 
     /** Its reply waits for the keepers, since a library sends again only what has not been answered. */
     RedisOperation multi(Transaction transaction) {
-        endDoubtOfMulti();
+        onOutsideMulti();
         CompletableFuture<?> note = noteOfMulti;
         noteOfMulti = null;
         if (note != null && note.isCompletedExceptionally()) {
-            transaction.giveUp();
-            return new RedisOperation.Answer(unavailable(note.exceptionNow()));
+            return new RedisOperation.Answer(refuseMulti(transaction, note.exceptionNow()));
         }
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         unansweredMulti = reply;
@@ -231,8 +273,7 @@ final class CutGuard {
             noted(Kind.MULTI).whenComplete((_, failure) -> {
                 // Once its EXEC has come, the replies to both must agree.
                 if (failure != null && trail.serial() == serial) {
-                    transaction.giveUp();
-                    reply.complete(unavailable(failure));
+                    reply.complete(refuseMulti(transaction, failure));
                 }
                 reply.complete(Reply.OK);
             });
@@ -255,9 +296,10 @@ final class CutGuard {
     /** For EXEC or DISCARD without MULTI. Returns whether that may have been on another connection. */
     boolean onStrayEnd() {
         Doubt doubt = doubts.get(Kind.MULTI);
-        boolean mayBeCut = doubt != null
-                && (!doubt.suspicion.get().equals(Suspicion.NONE)
-                        || cuts.mayHaveEnded(doubt.witnesses, new Topic(sender, Kind.ENDED_MULTI)));
+        boolean mayBeCut = hasRefused
+                || (doubt != null
+                        && (!doubt.suspicion.get().equals(Suspicion.NONE)
+                                || cuts.mayHaveEnded(doubt.witnesses, new Topic(sender, Kind.ENDED_MULTI))));
         if (mayBeCut) {
             endDoubts();
         }
@@ -329,6 +371,21 @@ final class CutGuard {
         }
     }
 
+    private void onOutsideMulti() {
+        endDoubtOfMulti();
+        endsRefusedMulti();
+        hasRefused = false;
+    }
+
+    /** Whether its refusal has run out, and must begin again if a MULTI that was cut open is still suspected. */
+    private boolean outlastsRefusal(Doubt doubt) {
+        return refusedNanos != null
+                && !isRefusing()
+                && !reportsErrors
+                && !doubt.isBlind
+                && doubt.suspicion.get().unlimited();
+    }
+
     private boolean isRefusing() {
         return refusedNanos != null && cuts.nanoTime() - refusedNanos < REFUSAL_NANOS;
     }
@@ -338,7 +395,10 @@ final class CutGuard {
         return note == null ? CompletableFuture.allOf() : note.whenCompleteAsync((_, _) -> {}, loop);
     }
 
-    private static Reply unavailable(Throwable failure) {
+    private Reply refuseMulti(Transaction transaction, Throwable failure) {
+        transaction.refuseMulti();
+        trail.forgetWrites();
+        refusedMultiNanos = cuts.nanoTime();
         return new Reply.Failure(ErrorCode.UNAVAILABLE, Futures.messageOf(failure));
     }
 }

@@ -353,6 +353,10 @@ final class RedisSession {
     }
 
     private RedisOperation exec() {
+        if (guard != null && guard.endsRefusedMulti()) {
+            forgetTransaction();
+            return new RedisOperation.Answer(Transaction.ABORTED);
+        }
         if (guard != null && !transaction.isOpen() && guard.onStrayEnd()) {
             return new RedisOperation.Answer(CutGuard.CUT_EXEC);
         }
@@ -361,10 +365,12 @@ final class RedisSession {
     }
 
     private RedisOperation discard() {
-        if (guard != null && !transaction.isOpen()) {
-            guard.onStrayEnd();
+        if (guard == null || !guard.endsRefusedMulti()) {
+            if (guard != null && !transaction.isOpen()) {
+                guard.onStrayEnd();
+            }
+            closeTransaction(Command.DISCARD);
         }
-        closeTransaction(Command.DISCARD);
         forgetTransaction();
         return RedisOperation.Answer.OK;
     }

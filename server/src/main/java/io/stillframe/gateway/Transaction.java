@@ -3,13 +3,17 @@ package io.stillframe.gateway;
 import io.stillframe.gateway.Outlines.Outline;
 import io.stillframe.gateway.cuts.Suspicion;
 import io.stillframe.protocol.Condition;
+import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.Request;
 import io.stillframe.protocol.Response;
 import io.stillframe.protocol.Step;
 import io.stillframe.protocol.StepResult;
+import io.stillframe.protocol.StillframeException;
+import io.stillframe.protocol.Validation;
 import io.stillframe.protocol.Version;
 import io.stillframe.protocol.Write;
+import io.stillframe.runtime.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -24,12 +28,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@code WATCH} and {@code MULTI} gather, until {@code EXEC} turns it into one atomic write. */
 final class Transaction {
+    static final Reply ABORTED =
+            Reply.Failure.ofRedis("EXECABORT", "Transaction discarded because of previous errors.");
+
     private List<Watch> watches = new ArrayList<>();
     private List<Step> steps = new ArrayList<>();
     private List<Queued> queued = new ArrayList<>();
     private BitSet counting = new BitSet(0);
     private SetsIfAbsent setsIfAbsent = new SetsIfAbsent();
     private Reply unmet = Reply.NIL_ARRAY;
+    private boolean inherits;
     private long heldBytes;
     private boolean open;
     private boolean aborted;
@@ -77,6 +85,14 @@ final class Transaction {
         heldBytes = 0;
     }
 
+    /** A MULTI that gets an error has opened nothing. Watches stay, but are lost. */
+    void refuseMulti() {
+        boolean hadWatches = hasWatches();
+        open = false;
+        giveUp();
+        lostAWatch = hadWatches;
+    }
+
     boolean isAborted() {
         return aborted;
     }
@@ -118,13 +134,32 @@ final class Transaction {
         if (!hasWatches()) {
             unmet = ifOnlyThoseFail;
         }
+        boolean staysInGroup = !inherited.isEmpty() && fitsOnlyInItsGroup();
         for (Suspicion.Watch other : inherited) {
+            if (staysInGroup && !other.key().isInGroupOf(steps.getFirst().key())) {
+                continue;
+            }
+            inherits = true;
             Watch watch = new Watch(List.of(other.key()));
             watch.timestamps = new long[] {other.since()};
             watch.historyTag = other.historyTag();
             watches.add(watch);
         }
         return exec();
+    }
+
+    /** If so, no watch in another group can be its own, since with that it could never have run. */
+    private boolean fitsOnlyInItsGroup() {
+        if (steps.isEmpty() || new Write(List.of(), steps, true).crossesGroups()) {
+            return false;
+        }
+        Key elsewhere = Key.of(Key.of("a").isInGroupOf(steps.getFirst().key()) ? "b" : "a");
+        try {
+            Validation.check(new Write(List.of(new Condition.UnchangedSince(elsewhere, 1)), steps, true));
+            return false;
+        } catch (StillframeException refusal) {
+            return refusal.code() == ErrorCode.TOOLARGE;
+        }
     }
 
     void add(RedisOperation operation) {
@@ -148,8 +183,7 @@ final class Transaction {
 
     RedisOperation exec() {
         if (aborted) {
-            return new RedisOperation.Answer(
-                    Reply.Failure.ofRedis("EXECABORT", "Transaction discarded because of previous errors."));
+            return new RedisOperation.Answer(ABORTED);
         }
         if (lostAWatch) {
             return new RedisOperation.Answer(Reply.NIL_ARRAY);
@@ -222,9 +256,13 @@ final class Transaction {
         }
         List<Condition> conditions = new ArrayList<>();
         earliest.forEach((key, since) -> conditions.add(new Condition.UnchangedSince(key, since)));
-        Supplier<CompletableFuture<Reply>> write = () -> setsIfAbsent
-                .write(backend, new CountingSteps(steps, counting), conditions)
-                .thenApply(this::replyTo);
+        Supplier<CompletableFuture<Reply>> write =
+                () -> Futures.attempt(() -> setsIfAbsent.write(backend, new CountingSteps(steps, counting), conditions))
+                        .thenApply(this::replyTo)
+                        // Others' watches may be what is too much, and a retry has none of them.
+                        .exceptionallyCompose(failure -> inherits && Futures.codeOf(failure) == ErrorCode.TOOLARGE
+                                ? CompletableFuture.completedFuture(unmet)
+                                : CompletableFuture.failedFuture(failure));
         return watches.isEmpty()
                 ? write.get()
                 : backend.watchedWrites().runUnder(watches.getFirst().historyTag, write, unmet);

@@ -36,9 +36,12 @@ class CutBySuccessionTest extends ClusterFixture {
         new Link(source, "ioredis").ask("WATCH balance");
         new Link(source, "Lettuce").ask("MULTI", "DECRBY ann 60");
         Link early = new Link(successor, "ioredis");
+        Link eager = new Link(successor, "node-redis");
+        assertThat(eager.ask("SET plain 1")).startsWith("-UNAVAILABLE").contains("standby");
 
         new SwitchoverCommand(simulator).run(cluster, standby);
 
+        assertThat(eager.ask("SET plain 1")).isEqualTo("+OK");
         assertThat(early.ask(DEBIT)).startsWith("-UNKNOWN");
         assertThat(new Link(successor, "ioredis").ask(DEBIT)).startsWith("-UNKNOWN");
         assertThat(new Link(successor, "Lettuce").ask("INCRBY bob 60")).startsWith("-UNAVAILABLE");
@@ -66,9 +69,12 @@ class CutBySuccessionTest extends ClusterFixture {
         standby.completed(standby.call(new JobCalls.PromoteJob(job, true)));
 
         assertThat(new Link(successor, "ioredis").ask(DEBIT)).startsWith("-UNKNOWN");
-        assertThat(new Link(successor, "Lettuce").ask("INCRBY bob 60")).startsWith("-UNAVAILABLE");
+        Link lettuce = new Link(successor, "Lettuce");
+        assertThat(lettuce.ask("INCRBY bob 60")).startsWith("-UNAVAILABLE");
         assertThat(new Link(successor, "jedis").ask(DEBIT)).isEqualTo("*1");
-        pass(61);
+        pass(6);
+        assertThat(lettuce.ask("SET plain 1")).isEqualTo("+OK");
+        pass(55);
         assertThat(new Link(successor, "ioredis").ask(DEBIT)).isEqualTo("*1");
     }
 

@@ -182,12 +182,12 @@ class CutTransactionTest {
     @Test
     void anInnocentConnectionIsRefusedForFiveSecondsAndOnlyWithinAMinuteOfTheCut() {
         form(3);
-        new Link(first, "Lettuce").ask("MULTI");
-        Link older = new Link(other, "Lettuce");
+        new Link(first, "iovalkey").ask("MULTI");
+        Link older = new Link(other, "iovalkey");
         older.ask("WATCH balance", "UNWATCH");
         first.kill();
         cluster.runFor(Duration.ofSeconds(5));
-        Link innocent = new Link(other, "Lettuce");
+        Link innocent = new Link(other, "iovalkey");
 
         assertThat(innocent.ask("SET plain 1")).startsWith("-UNAVAILABLE");
         assertThat(innocent.ask("EXISTS balance")).isEqualTo(":1");
@@ -197,7 +197,85 @@ class CutTransactionTest {
         cluster.runFor(Duration.ofSeconds(5));
         assertThat(innocent.ask("SET plain 1")).isEqualTo("+OK");
         cluster.runFor(Duration.ofSeconds(51));
-        assertThat(new Link(other, "Lettuce").ask("SET plain 1")).isEqualTo("+OK");
+        assertThat(new Link(other, "iovalkey").ask("SET plain 1")).isEqualTo("+OK");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLOSED", "BROKEN_AT_THE_CLIENT_ONLY", "KILLED"})
+    void aLibraryThatHidesErrorsInsideMultiIsRefusedForTheWholeMinute(Cut cut) {
+        form(3);
+        Link link = new Link(first, "Lettuce");
+        link.ask("MULTI", "INCR balance");
+        Link next = new Link(make(cut, link), "Lettuce");
+        Link discarding = new Link(other, "Lettuce");
+
+        for (int pause = 0; pause < 5; pause++) {
+            assertThat(next.ask("INCR balance")).startsWith("-UNAVAILABLE");
+            cluster.runFor(Duration.ofSeconds(9));
+        }
+        discarding.ask("DISCARD");
+        assertThat(discarding.ask("SET plain 1")).isEqualTo("+OK");
+        cluster.runFor(Duration.ofSeconds(16));
+        assertThat(next.ask("SET plain 1")).isEqualTo("+OK");
+        assertThat(next.ask("EXEC")).startsWith("-UNKNOWN");
+    }
+
+    @Test
+    void butOnlyForFiveSecondsIfTheOtherMultiWasMerelySlow() {
+        form(3);
+        Link slow = new Link(first, "Lettuce");
+        slow.ask("MULTI");
+        Link innocent = new Link(other, "Lettuce");
+        assertThat(innocent.ask("SET plain 1")).startsWith("-UNAVAILABLE");
+        slow.ask("INCR balance", "EXEC");
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(innocent.ask("SET plain 1")).isEqualTo("+OK");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusedMultiQueuesNothing(boolean hadOneBefore) {
+        form(3);
+        Link link = new Link(first, "Lettuce");
+        if (hadOneBefore) {
+            link.ask("MULTI", "DISCARD");
+            cluster.runFor(Duration.ofSeconds(3));
+        }
+        make(Cut.CUT_OFF, link);
+        assertThat(link.ask("MULTI")).startsWith("-UNAVAILABLE");
+        cluster.simulator.network().heal();
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(link.ask("EXISTS balance")).isEqualTo(":1");
+        assertThat(link.ask("INCR balance")).startsWith("-UNAVAILABLE");
+        assertThat(link.ask("MULTI", "INCR balance", "EXEC")).isEqualTo("*1");
+        assertThat(link.ask("INCR balance")).isEqualTo(":102");
+    }
+
+    @Test
+    void manyAbandonedWatchesOfUnchangedKeysRefuseNobody() {
+        form(3);
+        Link link = new Link(first, "ioredis");
+        link.ask("WATCH " + "k".repeat(2000));
+        link.ask(IntStream.range(0, 1000).mapToObj(n -> "WATCH account" + n).toArray(String[]::new));
+        make(Cut.CLOSED, link);
+
+        assertThat(new Link(other, "ioredis").ask(DEBIT)).isEqualTo("*1");
+        assertThat(new Link(other, "ioredis").ask(batch(5000))).isEqualTo("*5000");
+        Link crowded = new Link(other, "ioredis");
+        assertThat(crowded.ask(batch(4000))).startsWith("-UNKNOWN");
+        assertThat(crowded.ask(batch(4000))).isEqualTo("*4000");
+    }
+
+    @Test
+    void aBatchThatIsTooLargeToCrossGroupsKeepsTheWatchesOfItsOwn() {
+        form(3);
+        Link link = new Link(first, "ioredis");
+        link.ask("WATCH {n}guard");
+        cluster.put("{n}guard", "changed");
+
+        assertThat(new Link(make(Cut.CLOSED, link), "ioredis").ask(batch(5000))).startsWith("-UNKNOWN");
     }
 
     @ParameterizedTest
@@ -296,16 +374,12 @@ class CutTransactionTest {
     @ValueSource(ints = {1, 1500, 2999})
     void whereverItBegins(int from) {
         form(3);
-        List<String> commands = Stream.of(
-                        Stream.of("MULTI"), IntStream.range(0, 3000).mapToObj(n -> "INCR {n}" + n), Stream.of("EXEC"))
-                .flatMap(part -> part)
-                .toList();
         Link link = new Link(first, "Lettuce");
-        link.ask(commands.toArray(String[]::new));
+        link.ask(batch(3000));
         make(Cut.CLOSED, link);
 
         assertThat(new Link(other, "Lettuce")
-                        .ask(commands.stream().skip(1 + from).toArray(String[]::new)))
+                        .ask(Stream.of(batch(3000)).skip(1 + from).toArray(String[]::new)))
                 .startsWith("-UNKNOWN");
         assertThat(cluster.get("{n}2999")).isEqualTo("1");
     }
@@ -396,6 +470,13 @@ class CutTransactionTest {
                 Duration.ofMillis(200).toNanos());
 
         assertThat(new Link(other, "Lettuce").ask("INCR balance")).startsWith("-UNAVAILABLE");
+    }
+
+    private static String[] batch(int writes) {
+        return Stream.of(
+                        Stream.of("MULTI"), IntStream.range(0, writes).mapToObj(n -> "INCR {n}" + n), Stream.of("EXEC"))
+                .flatMap(part -> part)
+                .toArray(String[]::new);
     }
 
     private Link loseANil(String library) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.access.User;
+import io.stillframe.backup.api.TopicCalls;
 import io.stillframe.backup.switchover.SwitchoverCalls.CheckCollections;
 import io.stillframe.backup.switchover.SwitchoverCalls.CommitMove;
 import io.stillframe.backup.switchover.SwitchoverCalls.Departure;
@@ -24,7 +25,6 @@ import io.stillframe.backup.switchover.SwitchoverCalls.TakeOver;
 import io.stillframe.backup.switchover.SwitchoverCalls.TakeOverSchedules;
 import io.stillframe.backup.switchover.SwitchoverCalls.WarmStandby;
 import io.stillframe.backup.work.Location;
-import io.stillframe.gateway.cuts.Succession;
 import io.stillframe.history.Birth;
 import io.stillframe.net.ClientEnvironment;
 import io.stillframe.protocol.Call;
@@ -323,8 +323,8 @@ public final class Switchover {
 
     /** It never fails, since a new source that lacks them only suspects more Redis connections. */
     private CompletableFuture<?> carryRedisTopics(long lastWrite) {
-        CompletableFuture<?> carried = source.ask(new Succession.ListTopics(), HEARTBEAT)
-                .thenCompose(listed -> target.ask(new Succession.InheritTopics(lastWrite, listed.topics()), HEARTBEAT));
+        CompletableFuture<?> carried = source.ask(new TopicCalls.ListTopics(), HEARTBEAT)
+                .thenCompose(listed -> target.ask(new TopicCalls.InheritTopics(lastWrite, listed.topics()), HEARTBEAT));
         return Futures.withTimeout(loop, carried, HEARTBEAT, "carrying the topics of Redis transactions")
                 .handle((_, _) -> true);
     }

@@ -43,7 +43,7 @@ public final class Cuts {
     /** Asks a node what a connection that has just been opened elsewhere may be going on with. */
     record CheckForCuts(long run, Topic topic) implements Call<Suspicion> {}
 
-    private record Started(Cluster cluster, Keepers keepers, Repeats repeats, Succession succession, long run) {}
+    private record Started(Cluster cluster, Keepers keepers, Repeats repeats, FormerSource formerSource, long run) {}
 
     private final Loop loop;
     private final MemoryBudget kept;
@@ -69,7 +69,7 @@ public final class Cuts {
         Keepers keepers = new Keepers(cluster, roster);
         Notebook notebook = new Notebook(cluster, store, kept);
         Repeats repeats = new Repeats(cluster, keepers, notebook, trails, run);
-        started = new Started(cluster, keepers, repeats, new Succession(cluster, keepers, timeReached), run);
+        started = new Started(cluster, keepers, repeats, new FormerSource(cluster, keepers, timeReached), run);
         cluster.handle(
                 CheckForCuts.class,
                 Role.NODE,
@@ -101,18 +101,24 @@ public final class Cuts {
     /** A finding holds only while this is the same as before its inquiry. */
     public long era() {
         Started it = started;
-        return it == null ? 0 : it.succession.era();
+        return it == null ? 0 : it.formerSource.era();
+    }
+
+    /** Null unless the cluster served nothing in that era. */
+    public @Nullable String whyShutIn(long era) {
+        Started it = started;
+        return it == null || era != FormerSource.SHUT ? null : it.formerSource.whyNotServing();
     }
 
     /** Begins a part of a transaction. Its reply must wait for the result, which is null if the keepers know enough already. */
     public @Nullable CompletableFuture<?> begin(Trails.Trail trail, Kind... kinds) {
         Started now = started;
-        if (trail.begin(kinds) && now != null && !now.succession.isFenced()) {
+        if (trail.begin(kinds) && now != null && !now.formerSource.isFenced()) {
             return null;
         }
         return CompletableFuture.allOf()
                 .thenComposeAsync(_ -> patiently(CompletableFuture::completedFuture), loop)
-                .thenCompose(it -> it.succession.whenUnfenced())
+                .thenCompose(it -> it.formerSource.whenUnfenced())
                 .thenCompose(_ -> notes.join());
     }
 
@@ -208,20 +214,24 @@ public final class Cuts {
     }
 
     private static CompletableFuture<Finding> ask(Started it, Topic topic) {
-        if (it.succession.isOpening()) {
-            return Futures.failed(ErrorCode.UNAVAILABLE, "the cluster is about to open");
-        }
+        return it.formerSource
+                .isOpenSoon()
+                .thenCompose(
+                        isOpen -> isOpen ? askKeepers(it, topic) : CompletableFuture.completedFuture(Finding.BLIND));
+    }
+
+    private static CompletableFuture<Finding> askKeepers(Started it, Topic topic) {
         return it.keepers.fetchNotes().thenCompose(all -> {
-            List<Note> notes = it.succession.relevant(all);
+            List<Note> notes = it.formerSource.relevant(all);
             if (notes == null) {
-                return CompletableFuture.completedFuture(new Finding(Suspicion.UNLIMITED, List.of()));
+                return CompletableFuture.completedFuture(Finding.BLIND);
             }
             return Futures.all(notes.stream()
                             .filter(note -> note.topics().contains(topic))
                             .map(note -> check(it.cluster, note, topic))
                             .toList())
-                    .thenApply(
-                            parts -> new Finding(Suspicion.ofAll(parts), witnessesIn(notes, topic.sender(), it.run)));
+                    .thenApply(parts ->
+                            new Finding(Suspicion.ofAll(parts), witnessesIn(notes, topic.sender(), it.run), false));
         });
     }
 

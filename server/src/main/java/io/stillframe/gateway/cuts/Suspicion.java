@@ -1,6 +1,7 @@
 package io.stillframe.gateway.cuts;
 
 import io.stillframe.protocol.Key;
+import io.stillframe.protocol.Limits;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,10 @@ public record Suspicion(boolean unlimited, List<Watch> watches, List<Integer> wr
     public static final Suspicion NONE = new Suspicion(false, List.of(), List.of());
     public static final Suspicion UNLIMITED = new Suspicion(true, List.of(), List.of());
 
-    static final int WATCHES_MAX = 256;
+    /** Half of what a write across groups may have, since an EXEC takes them as conditions. */
+    static final int WATCHES_MAX = Limits.TRANSACTION_KEYS_MAX / 2;
+
+    private static final int WATCHED_BYTES_MAX = 256 << 10;
     static final int WRITES_MAX = 4096;
 
     /** A key, the timestamp after which it must have no version, and the tag that history must still have. */
@@ -33,7 +37,9 @@ public record Suspicion(boolean unlimited, List<Watch> watches, List<Integer> wr
                     (one, other) -> one.since <= other.since ? one : other));
         }
         List<Watch> watches = List.copyOf(earliest.values());
-        if (watches.size() > WATCHES_MAX || parts.stream().anyMatch(Suspicion::unlimited)) {
+        if (watches.size() > WATCHES_MAX
+                || watches.stream().mapToLong(watch -> watch.key.length()).sum() > WATCHED_BYTES_MAX
+                || parts.stream().anyMatch(Suspicion::unlimited)) {
             return UNLIMITED;
         }
         List<Integer> writes =

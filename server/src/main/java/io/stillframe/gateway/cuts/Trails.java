@@ -38,8 +38,6 @@ public final class Trails {
     /** Cuts within this time of each other are kept as one, which bounds their number. */
     private static final long CUT_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private static final int KEY_BYTES_MAX = 1 << 10;
-
     /** The limit on connections pays for watches up to this size. */
     private static final int FREE_BYTES = 4 << 10;
 
@@ -161,6 +159,13 @@ public final class Trails {
                 open.clear();
                 watches.set(Suspicion.NONE);
                 serial++;
+            }
+        }
+
+        /** Its MULTI was refused, and its client has had the time to notice. */
+        public void dropMulti() {
+            synchronized (Trails.this) {
+                open.remove(Kind.MULTI);
             }
         }
 
@@ -390,9 +395,7 @@ public final class Trails {
     }
 
     private static Suspicion suspicionOf(List<Key> keys, long @Nullable [] timestamps, int historyTag) {
-        if (timestamps == null
-                || keys.size() > Suspicion.WATCHES_MAX
-                || keys.stream().anyMatch(key -> key.length() > KEY_BYTES_MAX)) {
+        if (timestamps == null || keys.size() > Suspicion.WATCHES_MAX) {
             return Suspicion.UNLIMITED;
         }
         List<Suspicion.Watch> watches = IntStream.range(0, keys.size())

@@ -11,7 +11,7 @@
  *       not answer, or has restarted, may have cut anything.
  *   <li>No input shows that a client has had a reply, since it may pipeline. So an ended transaction stays in the note for a minute,
  *       and its {@code Prints} in the node's memory. A new connection's first write or EXEC is looked up there ({@code Repeats}).
- *   <li>Notes do not leave their cluster, but for a switchover ({@code Succession}).
+ *   <li>Notes do not leave their cluster, but for a switchover ({@code FormerSource}).
  *   <li>Whatever does not fit its budget is suspected all the more.
  * </ul>
  *

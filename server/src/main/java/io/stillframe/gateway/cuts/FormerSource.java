@@ -1,12 +1,16 @@
 package io.stillframe.gateway.cuts;
 
+import io.stillframe.backup.api.TopicCalls.InheritTopics;
+import io.stillframe.backup.api.TopicCalls.ListTopics;
+import io.stillframe.backup.api.TopicCalls.RedisTopic;
+import io.stillframe.backup.api.TopicCalls.Topics;
 import io.stillframe.environment.Feature;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branches;
+import io.stillframe.history.RoleKind;
 import io.stillframe.meta.Cluster;
 import io.stillframe.meta.Settings;
 import io.stillframe.net.Connection.Role;
-import io.stillframe.protocol.Call;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.StillframeException;
@@ -23,18 +27,13 @@ import org.jspecify.annotations.Nullable;
  * suspects anything, unless a switchover has brought the topics of the former source. Those are complete, since no transaction
  * begins behind a cluster's fence.
  */
-public final class Succession {
-    private static final long OPENING = -1;
+final class FormerSource {
+    /** The era of a cluster that serves nothing now, and may open at any moment. */
+    static final long SHUT = -1;
+
     private static final Duration PAUSE_MAX = Duration.ofSeconds(10);
-    private static final Duration PAUSE_POLL = Duration.ofMillis(20);
-
-    /** Asks any node of a paused source for the topics of all its notes. */
-    public record ListTopics() implements Call<Topics> {}
-
-    public record Topics(List<Topic> topics) {}
-
-    /** Gives them to any node of its standby, which is to open with the source's state at {@code asOf}. */
-    public record InheritTopics(long asOf, List<Topic> topics) implements Call<Call.Ok> {}
+    private static final Duration OPENING_MAX = Duration.ofSeconds(2);
+    private static final Duration POLL = Duration.ofMillis(20);
 
     private final Cluster cluster;
     private final LongSupplier timeReached;
@@ -42,7 +41,7 @@ public final class Succession {
     private volatile long era;
     private Optional<Birth> birth = Optional.empty();
 
-    Succession(Cluster cluster, Keepers keepers, LongSupplier timeReached) {
+    FormerSource(Cluster cluster, Keepers keepers, LongSupplier timeReached) {
         this.cluster = cluster;
         this.timeReached = timeReached;
         cluster.watchSettings(this::onSettings);
@@ -50,7 +49,10 @@ public final class Succession {
                 ListTopics.class, Role.ADMIN, _ -> keepers.fetchNotes().thenApply(all -> topicsOf(relevant(all))));
         cluster.handle(InheritTopics.class, Role.ADMIN, call -> {
             requireFeature();
-            Note note = new Note(Note.FORMER_SOURCE, call.asOf, 1, call.topics, null);
+            List<Topic> topics = call.topics().stream()
+                    .map(topic -> new Topic(topic.sender(), Topic.Kind.valueOf(topic.kind())))
+                    .toList();
+            Note note = new Note(Note.FORMER_SOURCE, call.asOf(), 1, topics, null);
             return keepers.callMajority(new Notebook.KeepNote(note, true), _ -> false)
                     .thenApply(List::getFirst);
         });
@@ -63,27 +65,41 @@ public final class Succession {
 
     /** Any thread may ask. */
     boolean isFenced() {
-        return fence != null;
+        FindSuccessor.Reply notice = fence;
+        return notice != null && (notice.closedBecause() != null || notice.successor() != null);
     }
 
-    /** Waits out a pause, and fails if the cluster is closed. */
+    /** Waits out a source's pause, and fails if the cluster is closed. */
     CompletableFuture<Void> whenUnfenced() {
-        return Futures.retry(cluster.loop(), PAUSE_MAX, PAUSE_POLL, _ -> isPaused(), () -> {
-            FindSuccessor.Reply notice = fence;
-            if (notice == null) {
-                return CompletableFuture.allOf();
-            }
-            return Futures.failed(
-                    ErrorCode.UNAVAILABLE,
-                    isPaused()
-                            ? "the cluster is paused for a switchover"
-                            : notice.explanation(FindSuccessor.Successor::redisAddresses));
-        });
+        return Futures.retry(
+                cluster.loop(),
+                PAUSE_MAX,
+                POLL,
+                _ -> era != SHUT,
+                () -> isFenced() ? Futures.failed(ErrorCode.UNAVAILABLE, whyNotServing()) : CompletableFuture.allOf());
     }
 
-    /** Whether a switchover is about to open this cluster, so that its source's topics may be on their way. */
-    boolean isOpening() {
-        return era == OPENING;
+    /** Clients may come to a standby just before a switchover opens it, so this waits a little. */
+    CompletableFuture<Boolean> isOpenSoon() {
+        return era != SHUT
+                ? CompletableFuture.completedFuture(true)
+                : Futures.retry(
+                                cluster.loop(),
+                                OPENING_MAX,
+                                POLL,
+                                _ -> true,
+                                () -> era == SHUT
+                                        ? Futures.<Boolean>failed(ErrorCode.UNAVAILABLE, whyNotServing())
+                                        : CompletableFuture.completedFuture(true))
+                        .exceptionally(_ -> false);
+    }
+
+    /** Any thread may ask. */
+    String whyNotServing() {
+        FindSuccessor.Reply notice = fence;
+        return notice != null && notice.closedBecause() != null
+                ? notice.explanation(FindSuccessor.Successor::redisAddresses)
+                : "this cluster is paused, or a standby; see `stillframe status`";
     }
 
     /** The cluster's own notes, and for a minute those of the source that it has succeeded. Null if the latter are unknown. */
@@ -105,6 +121,7 @@ public final class Succession {
         return new Topics(notes.stream()
                 .flatMap(note -> note.topics().stream())
                 .distinct()
+                .map(topic -> new RedisTopic(topic.sender(), topic.kind().name()))
                 .toList());
     }
 
@@ -114,18 +131,13 @@ public final class Succession {
         }
     }
 
-    private boolean isPaused() {
-        FindSuccessor.Reply notice = fence;
-        return notice != null && notice.closedBecause() == null;
-    }
-
     private void onSettings(Settings settings) {
         FindSuccessor.Reply notice = settings.fence();
         fence = notice;
         birth = new Branches(cluster.clusterId(), settings.branches()).birthBy(Long.MAX_VALUE);
+        RoleKind role = RoleKind.of(notice);
         // Only a standby pauses without a destination.
-        era = notice != null && isPaused() && notice.successor() == null
-                ? OPENING
-                : birth.map(Birth::at).orElse(0L);
+        boolean isShut = role.isShut() || (role == RoleKind.PAUSED && !isFenced());
+        era = isShut ? SHUT : birth.map(Birth::at).orElse(0L);
     }
 }
