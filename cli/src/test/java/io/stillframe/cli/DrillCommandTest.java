@@ -184,6 +184,9 @@ class DrillCommandTest {
         Launcher.eventually("its processes have ended", () -> children.stream().allMatch(Processes::hasEnded));
         assertThat(scratch).isEmptyDirectory();
         assertThat(holds).isEmptyDirectory();
+        assertThat(Files.getPosixFilePermissions(holds))
+                .as("the nodes may be other users of the group")
+                .containsAll(Files.getPosixFilePermissions(holds.resolveSibling("manifests")));
     }
 
     @Test

@@ -37,7 +37,7 @@ class SmallFilesTest {
                     IDENTITY  | node_id":3 | node_id":7 | true  | 4
                     IDENTITY  | node_id":3 | node_id":7 | false | 4
                     IDENTITY  | node_id    | node_ie    | false | 4
-                    IDENTITY  | format":6  | format":7  | true  | 4
+                    IDENTITY  | format":8  | format":9  | true  | 4
                     PEERS     | members    | membdrs    | true  | 3
                     PEERS     | members    | membdrs    | false | 3
                     PEERS     | n1:7400    | n1:7401    | true  | 3

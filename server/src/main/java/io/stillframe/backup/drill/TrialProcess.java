@@ -50,7 +50,7 @@ public final class TrialProcess implements Trials.Running {
                     + " exec nice -n 19 /bin/sh -c \"$0\" drill \"$@\"";
 
     private static final String CLEANING_UP =
-            "trap : HUP INT TERM PIPE; umask 077; ulimit -c 0; mkdir -- \"$2\" || exit; \"$1\" backup drill-nodes; rm -rf -- \"$2\"";
+            "trap : HUP INT TERM PIPE; ulimit -c 0; mkdir -m 700 -- \"$2\" || exit; \"$1\" backup drill-nodes; rm -rf -- \"$2\"";
 
     private static final String HEAP_BESIDE_A_NODE = "512m";
 
