@@ -57,15 +57,17 @@ Three of 0.8.0's rounds ran on a busier machine. Against its quiet three alone, 
 | The same, if that write is also in a recent `MULTI`, or such a node has died | 1 s. Over 1 MiB of pipeline behind it gets 5 s of refusals |
 | A first `EXEC` without a `WATCH`, with the very writes of a recent watched one, or after the death of a node that had any | `UNKNOWN`, once for each connection |
 | New connections in the minute after a restore or a promotion | One refused `EXEC`, and 5 s of refused writes |
+| New connections of Lettuce and unknown libraries, after a cut inside `MULTI` | [Up to a minute](bugs/the-rest-of-a-slow-multi-outlasts-its-refusal.md) of refused writes |
 | A switchover | Two calls beside its last pass, which it awaits for at most 1 s |
 
 ## What it misses
 
 - A library without a name, and one that comes back after over a minute.
 - The tail of an ended `MULTI` whose `EXEC` arrives over a second after its first write.
-- One that begins at a successor, and goes on at a former source that an operator has reopened.
+- A `MULTI` of Lettuce that goes on for over 5 s after a restore or promotion.
+- A transaction that begins at a successor, and goes on at a former source that an operator has reopened.
 - A transaction without a `WATCH` that is sent again whole. That is [a repeated write](write-deadlines.md).
-- A program that drops its connection inside a `WATCH` still gets the first `EXEC` of others refused, if that key changes or over 256 keys are so left. Those bytes are exactly a cut's.
+- A program that drops its connection inside a `WATCH` still gets the first `EXEC` of others refused, if that key changes or over 2,048 keys are so left. Those bytes are exactly a cut's.
 
 ## Tests
 
