@@ -56,3 +56,4 @@ Two cases stay with the operator:
 `inheritance` draws changes of role and of configuration freely on two or three clusters, kills metadata leaders, and compares every cluster with `ConfigurationModel` after each step. It draws no repairs.
 On the code before this change, 52 of its first 60 seeds failed, for seven causes: a restore reset settings; a former source's settings beat its successor's; a dropped schedule came back; a paused source took changes;
 a revoked admin could steer a former source; a standby behind the fork stopped; and a repeated command gave up on an old pause.
+It then found that a standby which a cancel had closed passed for a former source, and lost its own settings. So every standby is marked as it begins to follow.

@@ -144,9 +144,13 @@ class InheritanceTest extends PairFixture {
     @Test
     void aStandbyRefusesToChangeAScheduleThatWillBeReplaced() {
         schedule(a, URI, CONTINUOUS);
+        a.call(new ScheduleCalls.PauseSchedule(
+                schedule(a, "/second", CONTINUOUS).schedule()));
         follow(b, a);
         switchOver(a, b);
 
+        assertThatThrownBy(() -> a.call(new ScheduleCalls.ResumeSchedule(2, false)))
+                .hasMessageContaining("is a standby");
         assertThatThrownBy(() -> a.call(weekly())).hasMessageContaining("Change it on the source");
         assertThatThrownBy(() -> a.call(new ScheduleCalls.DropSchedule(1))).hasMessageContaining("is a standby");
     }

@@ -288,6 +288,10 @@ final class ScheduleDesk {
 
     /** A run that fell due during the pause is made at once. */
     private CompletableFuture<ScheduleInfo> resume(Schedule schedule, boolean takeOver, boolean force) {
+        if (takeOver) {
+            OwnerWatch.requireServing(term);
+        }
+        requireOwn(schedule);
         // It may have come with the backups of a cluster whose upgrade was final.
         if (!schedule.policy().equals(Policy.NONE) && !term.cluster().has(Feature.SCHEDULE_POLICY)) {
             throw Feature.SCHEDULE_POLICY.refusal();
