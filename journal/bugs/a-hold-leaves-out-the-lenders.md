@@ -8,4 +8,6 @@
 
 **Fix.** `HeldTimes` extends a hold that reaches a borrowed full to all of the lender's backups. That is on the deleter's side, so it also covers merges, and the holds of 0.8.0. A lender's old backups stay until the reader has moved on to a real full.
 
-**Tests.** `HoldRaceTest.aHoldOnABorrowedFullKeepsWhatEveryLenderHasLent`.
+A look for the same mistake found that pruning took a held full in favour of another of the same moment, such as the merge of a borrowed one. It leaves every full from the hold's time on.
+
+**Tests.** `HoldRaceTest.aHoldOnABorrowedFullKeepsWhatEveryLenderHasLent` and `aHoldKeepsItsFullBesideAnotherOfTheSameMoment`.

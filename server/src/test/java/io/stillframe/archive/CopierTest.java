@@ -362,7 +362,9 @@ class CopierTest {
     @Test
     void aLogFullOfReplacedRoundsIsShortened() {
         long first = Duration.ofDays(400).toNanos();
+        long later = first + 40_000;
         now = Duration.ofDays(500).toNanos();
+        history.backUp(source(), full(later));
         copy();
         CollectionLog log = inCopy().inventory().log();
         Entry entry = inCopy().inventory().head().entry();
@@ -370,12 +372,13 @@ class CopierTest {
         List<BackupSummary> all = new ArrayList<>(kept);
         for (long asOf = first + 1; asOf <= first + 30_000; asOf++) {
             all.add(summaryOf(round(asOf - 1, asOf)));
-            if (asOf % 5 == 0) {
-                kept.add(summaryOf(incremental(asOf - 5, asOf)));
+            if (asOf % 2 == 0) {
+                kept.add(summaryOf(incremental(asOf - 2, asOf)));
                 all.add(kept.getLast());
             }
         }
         all.sort(BackupSummary.OLDEST_FIRST);
+        kept.sort(BackupSummary.OLDEST_FIRST);
         log.begin(
                 Entry.index(
                         entry.number() + 1,
@@ -393,6 +396,16 @@ class CopierTest {
         assertThat(inCopy().inventory().snapshot(Scope.ALL).backups())
                 .hasSize(kept.size())
                 .isEqualTo(kept);
+
+        Copier copier = begin(CopyRetention.ALL);
+        catchUp(copier);
+        history.backUp(source(), round(later, later + 1));
+        List<String> touched = new ArrayList<>();
+        to.beforeEachCall((_, name) -> touched.add(name));
+        assertThat(catchUp(copier).asOf()).isEqualTo(later + 1);
+        assertThat(touched)
+                .as("what a new round costs")
+                .noneMatch(name -> name.startsWith(Layout.CHECKPOINTS) || name.equals(Layout.DATA));
     }
 
     @Test

@@ -10,7 +10,10 @@ import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.SetupException;
+import io.stillframe.archive.format.BackupSpec;
+import io.stillframe.archive.format.Kind;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -90,6 +93,18 @@ class HoldRaceTest {
                 .hasMessageContaining("is held");
         archive.release("reader");
         archive.deletions().delete(Set.of(newer), 0, Runnable::run);
+    }
+
+    @Test
+    void aHoldKeepsItsFullBesideAnotherOfTheSameMoment() {
+        Archive archive = new Archive(new MemoryDestination(), null);
+        archive.ownership().claim(CLUSTER, false, new Random(1));
+        history.backUp(archive, full(50), full(100));
+        Chain chain = archive.chain(100L);
+        archive.hold("reader", CLUSTER, 100, Long.MAX_VALUE);
+        history.backUp(archive, new BackupSpec("later-100", CLUSTER, Kind.FULL, 0, 100, List.of()), full(300));
+
+        assertThat(History.prune(archive, CLUSTER, 300)).contains("full-50").doesNotContainAnyElementsOf(chain.ids());
     }
 
     private static boolean tryHolding(Archive reader, Chain chain) {

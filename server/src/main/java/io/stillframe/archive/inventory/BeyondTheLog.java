@@ -101,7 +101,10 @@ public record BeyondTheLog(
         ids.removeAll(log.ids());
         long end = endOf(log);
         // A copy that may not delete has thousands that it has unlisted.
-        ids.removeIf(id -> RoundId.parse(id) instanceof RoundId round && round.asOf() <= end);
+        ids.removeIf(id -> {
+            RoundId round = RoundId.parse(id);
+            return round != null && round.asOf() <= end;
+        });
         Contents found = inventory.manifests().readWhatCanBe(List.copyOf(ids));
         NavigableMap<String, String> damaged = new TreeMap<>(found.damaged());
         damaged.keySet()

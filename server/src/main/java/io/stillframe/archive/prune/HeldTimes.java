@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * From when on readers need each cluster's backups. A hold names one cluster. If it reaches a borrowed full, it also holds all
@@ -24,6 +26,17 @@ final class HeldTimes {
     /** The hold that reaches back furthest. */
     Optional<Hold> oldest(String clusterId) {
         return Optional.ofNullable(oldest.get(clusterId));
+    }
+
+    /** The ids of the fulls among these that are held for their own moments. */
+    Set<String> fullsOf(List<BackupSummary> backups) {
+        return backups.stream()
+                .filter(full -> full.startsChain()
+                        && oldest(full.clusterId())
+                                .filter(hold -> full.asOf() >= hold.from())
+                                .isPresent())
+                .map(BackupSummary::id)
+                .collect(Collectors.toSet());
     }
 
     private void add(Hold hold, RestorableTimes all) {

@@ -81,6 +81,9 @@ public record Pruner(
         RestorableTimes all = new RestorableTimes(contents.backups());
         List<BackupSummary> ofCluster = all.backupsOf(clusterId);
         long keepFrom = oldestNeeded(held.oldest(clusterId), ofCluster, retention);
+        // A reader needs the very full that it chose, even beside another of the same moment.
+        Set<String> read = held.fullsOf(ofCluster);
+        Predicate<String> mayGo = id -> !kept.has(id) && !read.contains(id);
         Set<String> leaving = view.leaving();
         List<BackupSummary> aged = fullsThatMayReplace(clusterId, all, retention)
                 .filter(full -> full.asOf() <= keepFrom && !leaving.contains(full.id()))
@@ -89,7 +92,7 @@ public record Pruner(
         Function<BackupSummary, Deletion> freedBy = full -> unlocked(
                 full,
                 replacedBy(full, ofCluster, contents.mayHeal(), retention).stream()
-                        .filter(id -> !kept.has(id))
+                        .filter(mayGo)
                         .toList(),
                 ofCluster,
                 isLocked,
@@ -109,7 +112,7 @@ public record Pruner(
                         view,
                         retention,
                         isTrusted)
-                .filter(id -> !kept.has(id) && !isLocked.test(id))
+                .filter(mayGo.and(isLocked.negate()))
                 .toList();
         return new Deletion(spare, List.of());
     }
