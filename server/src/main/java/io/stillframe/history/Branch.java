@@ -41,6 +41,10 @@ public record Branch(
         return id.split("/", 2)[0];
     }
 
+    Branch withParent(String other) {
+        return new Branch(id, cluster, cause, other, forkedAt, openedAt, tag);
+    }
+
     Branch withTag(int other) {
         return new Branch(id, cluster, cause, parent, forkedAt, openedAt, other);
     }

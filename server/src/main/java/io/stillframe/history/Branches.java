@@ -97,6 +97,25 @@ public record Branches(String cluster, List<Branch> all) {
         return new Branches(cluster, next);
     }
 
+    /** With what this cluster's own backup remembers. That comes first, since all that it lacks began later. */
+    public Branches recalling(List<Branch> saved) {
+        Branches earlier = new Branches(cluster, saved);
+        if (earlier.own().allMatch(branch -> find(branch.id()).isPresent())) {
+            return this;
+        }
+        String last = earlier.current().id();
+        List<Branch> later = new ArrayList<>();
+        for (Branch branch : all) {
+            if (earlier.find(branch.id()).isEmpty()) {
+                boolean skipsThem = branch.cluster().equals(cluster)
+                        && branch.cause() == Cause.REPAIR
+                        && earlier.find(String.valueOf(branch.parent())).isPresent();
+                later.add(skipsThem ? branch.withParent(last) : branch);
+            }
+        }
+        return earlier.with(later);
+    }
+
     /** What there is to learn from the ledger in another cluster's backup, which is empty if that has none. */
     public List<Branch> newsOf(String source, List<Branch> saved) {
         if (saved.isEmpty() && newestOf(source).isEmpty()) {

@@ -8,6 +8,7 @@ import io.stillframe.protocol.TryId;
 import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -107,10 +108,45 @@ public interface RepairPort {
             List<FenceSeen> fences,
             boolean replaying,
             long gcThreshold,
-            long bornAt) {
+            long bornAt,
+            RoleSeen role) {
+
+        /** Version 0.8.0 tells of no role. */
+        public Findings {
+            role = Objects.requireNonNullElse(role, RoleSeen.NOTHING);
+        }
 
         public Findings onlyServed() {
-            return new Findings(node, served, List.of(), List.of(), List.of(), false, false, 0, List.of(), false, 0, 0);
+            return new Findings(
+                    node,
+                    served,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    false,
+                    false,
+                    0,
+                    List.of(),
+                    false,
+                    0,
+                    0,
+                    RoleSeen.NOTHING);
+        }
+    }
+
+    /**
+     * What some replicas show of their cluster's role.
+     *
+     * @param token the highest of the cluster's fence, or 0
+     * @param stands whether the fence stands with that token
+     * @param awaitsRows whether one that serves has keys which an online restore has yet to load, or to open
+     */
+    record RoleSeen(long token, boolean stands, boolean awaitsRows) {
+        public static final RoleSeen NOTHING = new RoleSeen(0, false, false);
+
+        public RoleSeen and(RoleSeen other) {
+            RoleSeen later = other.token > token ? other : this;
+            return new RoleSeen(later.token, later.stands, awaitsRows || other.awaitsRows);
         }
     }
 

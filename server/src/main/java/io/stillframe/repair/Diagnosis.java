@@ -12,6 +12,7 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
 import io.stillframe.range.RepairPort.ReplicaSeen;
+import io.stillframe.range.RepairPort.RoleSeen;
 import io.stillframe.range.state.FenceToken;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
@@ -147,6 +148,10 @@ final class Diagnosis {
     /** Newest first. */
     List<ReplicaSeen> ofMetadata() {
         return byRange.getOrDefault(RangeDescriptor.META_ID, List.of());
+    }
+
+    RoleSeen role() {
+        return findings.stream().map(Findings::role).reduce(RoleSeen.NOTHING, RoleSeen::and);
     }
 
     List<FenceSeen> fences() {

@@ -2,10 +2,14 @@ package io.stillframe.repair;
 
 import io.stillframe.audit.SpanSet;
 import io.stillframe.backup.api.RepairCalls.CutRestore;
+import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.jobs.Reconciler;
+import io.stillframe.backup.jobs.Signs;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.restore.SpanWalk;
 import io.stillframe.backup.schedule.SchedulesInRepair;
+import io.stillframe.backup.work.Location;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.meta.Protection;
@@ -21,10 +25,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,9 +34,6 @@ import java.util.stream.Stream;
 final class Refoundings {
 
     private static final String TABLE = "refoundings.1";
-    private static final String NO_KEYS =
-            "this cluster has no keys, and `range repair` may have lost the note that they were erased."
-                    + " Run `stillframe restore URI` first";
 
     /**
      * One refounding.
@@ -55,28 +54,6 @@ final class Refoundings {
         table = term.leader().table(TABLE, Row.class);
         rows().filter(Row::mustEndChains).toList().forEach(this::endChains);
         term.leader().addWarnings(this::unconfirmed);
-        schedules.jobs().ledger().clusterFence().onReopen(this::requireKeys);
-    }
-
-    /** The group may have forgotten that a cancel erased the keys, and the ranges' fences cannot tell. */
-    private CompletableFuture<?> requireKeys() {
-        if (latest() <= schedules.jobs().ledger().clusterFence().reopenedAt()) {
-            return CompletableFuture.allOf();
-        }
-        Fence reader = new Fence(term.sender(), FenceToken.GATE);
-        AtomicBoolean found = new AtomicBoolean();
-        return term.cluster()
-                .now()
-                .thenCompose(now -> SpanWalk.over(
-                        term.cluster().loop(),
-                        Span.ALL,
-                        term.leader().routes(Span.ALL),
-                        span -> reader.scan(span, now, 1).thenApply(page -> {
-                            found.compareAndSet(false, !page.versions().isEmpty());
-                            return found.get() ? Optional.empty() : Optional.ofNullable(page.resume());
-                        }),
-                        () -> false))
-                .thenCompose(_ -> found.get() ? CompletableFuture.allOf() : Futures.failed(ErrorCode.ERR, NO_KEYS));
     }
 
     /** What nobody can know after the loss of these nodes, if the group was refounded for it. */
@@ -125,8 +102,36 @@ final class Refoundings {
                 TABLE + "/" + now, Json.toBytes(new Row(now, lost, forgotten, !forgotten.isEmpty(), knownThrough)));
     }
 
+    /** Takes in the births that the cluster's own backups remember. Call it before the repair's fork. */
+    CompletableFuture<?> recall(Supply supply) {
+        Location collection = supply.collection();
+        return collection == null ? CompletableFuture.allOf() : reconciler().recall(collection);
+    }
+
+    /** The last step of a repair. It needs every range to serve, and is safe to repeat. */
+    CompletableFuture<?> conclude(RepairRanges request, Diagnosis diagnosis) {
+        List<Integer> lost = request.lost();
+        review(lost, diagnosis.fences());
+        if (!followedLossOf(lost)) {
+            return liftFences(lost, List.of());
+        }
+        Signs signs = Signs.of(
+                term.time(),
+                diagnosis.role(),
+                diagnosis.fences(),
+                forgottenWith(lost).toList());
+        Location named = request.from() == null ? null : Location.parse(request.from(), request.keyFile());
+        List<FenceSeen> outlived = reconciler().conclude(signs, diagnosis.fences(), named);
+        // A cluster that must stay shut is closed first.
+        return schedules.jobs().ledger().clusterFence().settled().thenCompose(_ -> liftFences(lost, outlived));
+    }
+
+    private Reconciler reconciler() {
+        return schedules.jobs().coordinator().reconciler();
+    }
+
     /** Adds the restores whose ends were only in survivors' logs when the group was refounded. */
-    void review(List<Integer> lost, List<FenceSeen> fences) {
+    private void review(List<Integer> lost, List<FenceSeen> fences) {
         long now = term.time();
         List<FenceSeen> forgotten = new ArrayList<>();
         schedules.jobs().giveUpUndoing(fences, now, left -> {
@@ -162,9 +167,11 @@ final class Refoundings {
         return rows().mapToLong(Row::at).max().orElse(0);
     }
 
-    /** Opens the keys of the forgotten restores as they are. It needs every range to serve, and is safe to repeat. */
-    CompletableFuture<?> liftFences(List<Integer> lost) {
-        List<FenceSeen> standing = forgottenWith(lost).filter(FenceSeen::stands).toList();
+    /** Opens the keys of the forgotten restores as they are. */
+    private CompletableFuture<?> liftFences(List<Integer> lost, List<FenceSeen> others) {
+        List<FenceSeen> standing = Stream.concat(forgottenWith(lost), others.stream())
+                .filter(FenceSeen::stands)
+                .toList();
         return standing.isEmpty()
                 ? CompletableFuture.allOf()
                 : term.cluster()

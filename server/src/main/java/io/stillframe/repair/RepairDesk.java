@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.audit.DifferingReplicas;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
+import io.stillframe.backup.jobs.Reconciler;
 import io.stillframe.backup.jobs.RefoundedJobs;
+import io.stillframe.backup.jobs.Signs;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.schedule.SchedulesInRepair;
 import io.stillframe.backup.work.Archives;
@@ -28,6 +30,7 @@ import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.Findings;
 import io.stillframe.range.RepairPort.Past;
 import io.stillframe.range.RepairPort.ReplicaSeen;
+import io.stillframe.range.RepairPort.RoleSeen;
 import io.stillframe.range.clock.ClusterClock;
 import io.stillframe.range.clock.Timelines;
 import io.stillframe.runtime.Futures;
@@ -35,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -73,8 +77,15 @@ public final class RepairDesk {
             List<Integer> lost,
             List<FenceSeen> fences,
             long gcThreshold,
-            long knownThrough)
-            implements Call<Call.Ok> {}
+            long knownThrough,
+            RoleSeen role)
+            implements Call<Call.Ok> {
+
+        /** Version 0.8.0 tells of no role. */
+        RefoundMetadata {
+            role = Objects.requireNonNullElse(role, RoleSeen.NOTHING);
+        }
+    }
 
     private final Cluster cluster;
     private final Ranges ranges;
@@ -311,7 +322,8 @@ public final class RepairDesk {
                 loss.lost(),
                 diagnosis.fences(),
                 diagnosis.highest(Findings::gcThreshold),
-                metadataSurvivor(diagnosis).map(ReplicaSeen::sealedAt).orElse(0L));
+                metadataSurvivor(diagnosis).map(ReplicaSeen::sealedAt).orElse(0L),
+                diagnosis.role());
         return cluster.call(node, order, CALL_TIMEOUT);
     }
 
@@ -331,6 +343,7 @@ public final class RepairDesk {
                     RefoundedJobs jobs = new RefoundedJobs(rows, order.fences(), Refounding.ID_MARGIN, now);
                     amended.putAll(jobs.amendments());
                     amended.putAll(Refoundings.note(now, order.lost(), jobs.forgotten(), order.knownThrough()));
+                    amended.putAll(Reconciler.note(Signs.of(now, order.role(), order.fences(), jobs.forgotten())));
                     return amended;
                 })
                 .thenApply(_ -> new Call.Ok());

@@ -52,6 +52,9 @@ final class RepairLeader {
     /** The request whose sources the unfinished rows are known to have. */
     private @Nullable RepairRanges supplied;
 
+    /** The request whose backups a refounded metadata group has caught up with. */
+    private @Nullable RepairRanges recalled;
+
     /** The ranges may know of a birth that a refounded metadata group has missed. */
     private long birthSeen;
 
@@ -121,6 +124,14 @@ final class RepairLeader {
                             .toList());
             if (!stopped) {
                 return preview(request.withDryRun(true), loss, planner, dead);
+            }
+            if (refoundings.followedLossOf(request.lost()) && !request.equals(recalled)) {
+                return supply(request.withDryRun(true), List.of())
+                        .thenCompose(refoundings::recall)
+                        .thenApply(_ -> {
+                            recalled = request;
+                            return report(request, "the metadata group to catch up with the backups");
+                        });
             }
             Optional<CompletableFuture<?>> fork = forking.advance(loss.lost(), diagnosis, clock.stamp());
             if (fork.isPresent()) {
@@ -307,8 +318,7 @@ final class RepairLeader {
         if (request.dryRun()) {
             return completedFuture(report(request, null));
         }
-        refoundings.review(request.lost(), diagnosis.fences());
-        return refoundings.liftFences(request.lost()).thenApply(_ -> report(request, null));
+        return refoundings.conclude(request, diagnosis).thenApply(_ -> report(request, null));
     }
 
     /** Dead replicas that are left would keep the new ranges from being copied to their nodes. */

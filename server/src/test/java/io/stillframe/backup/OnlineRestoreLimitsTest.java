@@ -5,6 +5,7 @@ import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.MemoryDestination;
@@ -94,12 +95,16 @@ class OnlineRestoreLimitsTest extends OnlineFixture {
         List<Integer> lost = List.of(3, 6, 7);
         lost.forEach(id -> node(id).cutPower());
         behind.forEach(TestNode::start);
-        restored.until(
-                () -> new RepairRanges(lost, null, null, true, false, true, false),
-                report -> report.waitingFor() == null);
+        assertThatThrownBy(() -> restored.until(
+                        () -> new RepairRanges(lost, null, null, true, false, true, false),
+                        report -> report.waitingFor() == null))
+                .hasMessageContaining("Repeat the repair with --from");
         endOutage();
+        restored.until(
+                () -> new RepairRanges(lost, URI, null, false, false, true, false),
+                report -> report.waitingFor() == null);
 
-        KnownIssue.expectedToFail(
-                "has yet to load", () -> assertThatCode(() -> get(key(1))).doesNotThrowAnyException());
+        restored.completed(restored.call(new JobCalls.ListJobs()).jobs().getFirst());
+        assertThat(restored.contents()).isEqualTo(saved);
     }
 }

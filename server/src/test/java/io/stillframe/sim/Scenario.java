@@ -5,6 +5,7 @@ import io.stillframe.archive.RetentionScenario;
 import io.stillframe.backup.BorrowScenario;
 import io.stillframe.backup.CollectionScenario;
 import io.stillframe.backup.InheritanceScenario;
+import io.stillframe.backup.RefoundingScenario;
 import io.stillframe.node.AddressScenario;
 import io.stillframe.node.CommandScenario;
 import io.stillframe.node.ContentionScenario;
@@ -77,6 +78,8 @@ public enum Scenario {
     SWITCHOVER,
     /** Up to three clusters that change roles in every way, whose settings, schedules and users are compared with a model. */
     INHERITANCE,
+    /** A cluster whose metadata group a repair sets back to some step of a change of role, or starts anew. */
+    REFOUNDING,
     /** Whole nodes and clients under continuous backup, with replacements, changes of key and deletions beside it. */
     CONTINUOUS,
     /** Whole nodes, of which so many are lost that ranges must be repaired. The lost nodes return. */
@@ -158,6 +161,7 @@ public enum Scenario {
             case SALVAGE -> new OnlineScenario(simulator, true).run();
             case REJOIN -> new RejoinScenario(simulator).run();
             case SWITCHOVER -> new SwitchoverScenario(simulator).run();
+            case REFOUNDING -> new RefoundingScenario(simulator).run();
             case INHERITANCE -> new InheritanceScenario(simulator).run();
             case CONTINUOUS -> new ContinuousScenario(simulator).run();
             case BORROW -> new BorrowScenario(simulator).run();

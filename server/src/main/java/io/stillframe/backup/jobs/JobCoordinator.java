@@ -106,6 +106,9 @@ public final class JobCoordinator {
     /** Takes up the jobs, and answers the calls about them, until the term ends. */
     public static JobCoordinator start(Term term, SavedSchedules schedules, Merger merger) {
         JobCoordinator coordinator = new JobCoordinator(term, schedules, merger);
+        // A row that is saved from here on has its own turn.
+        List<Job> found = coordinator.store.unfinished();
+        coordinator.reconciler().start();
         new JobDesk(term, coordinator, coordinator.store, coordinator.protections, coordinator.gate).open();
         new RejoinDesk(
                         term,
@@ -127,7 +130,7 @@ public final class JobCoordinator {
         term.leader().addWarnings(coordinator::loadingWarnings);
         term.leader().ended().whenComplete((_, _) -> coordinator.runs.values().forEach(PhaseRun::stop));
         coordinator.inheritance.start();
-        coordinator.store.unfinished().forEach(coordinator::begin);
+        found.forEach(coordinator::begin);
         return coordinator;
     }
 
@@ -146,6 +149,10 @@ public final class JobCoordinator {
 
     public Relays relays() {
         return new Relays(term, this, store, inheritance);
+    }
+
+    public Reconciler reconciler() {
+        return new Reconciler(term, this, store);
     }
 
     public ChainsAfterRepair chains() {

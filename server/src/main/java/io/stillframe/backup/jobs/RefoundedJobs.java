@@ -116,21 +116,25 @@ public final class RefoundedJobs {
         }
         Optional<FenceSeen> lifted =
                 fences.stream().filter(fence -> !fence.stands()).min(Comparator.comparingLong(FenceSeen::liftedAt));
+        boolean isUndone = fences.stream().anyMatch(fence -> FenceToken.undoes(fence.token()));
         if (plan == null
                 || job.phase() == Phase.FENCING
+                || (isUndone
+                        && job.order().mode() == RestoreMode.REJOIN
+                        && job.phase().isSteerable())
                 || (lifted.isPresent()
                         && !FenceToken.undoes(lifted.get().token())
                         && job.order().mode().follows())) {
-            // It lacks its baseline, or the time that a standby had reached.
+            // It lacks its baseline, whether a rejoin had made a standby, or the time that a standby had reached.
             forgotten.addAll(fences);
             put(rowOf(job.id()), lostTrackOf(job, now));
         } else if (lifted.isPresent()) {
             long end = lifted.get().liftedAt();
             JobOutcome shown = FenceToken.undoes(lifted.get().token())
                     ? outcome(JobState.FAILED, end, REASON_LOST)
-                    : outcome(JobState.COMPLETE, end, COUNTS_LOST);
+                    : completedAt(end);
             finish(job.with(plan.withVisibleAt(end)), job.outcome() == null ? shown : job.outcome());
-        } else if (job.phase().isSteerable() && fences.stream().anyMatch(fence -> FenceToken.undoes(fence.token()))) {
+        } else if (job.phase().isSteerable() && isUndone) {
             put(
                     rowOf(job.id()),
                     job.with(outcome(JobState.FAILED, now, REASON_LOST)).in(Phase.ERASING));
@@ -140,6 +144,10 @@ public final class RefoundedJobs {
     static Job lostTrackOf(Job job, long now) {
         Job closed = job.plan() instanceof RestorePlan plan ? job.with(plan.withVisibleAt(now)) : job;
         return closed.with(outcome(JobState.UNKNOWN, now, PROGRESS_LOST)).in(Phase.FINISHING);
+    }
+
+    static JobOutcome completedAt(long time) {
+        return outcome(JobState.COMPLETE, time, COUNTS_LOST);
     }
 
     private static JobOutcome outcome(JobState state, long at, String note) {

@@ -80,6 +80,9 @@ public final class Relays {
         if (job.phase().compareTo(Phase.FOLLOWING) < 0) {
             return "job " + job.id() + " has yet to finish its first load";
         }
+        if (job.phase() == Phase.FOLLOWING && job.following().isAdrift()) {
+            return "job " + job.id() + " has yet to compare its keys with the backups, after `range repair`";
+        }
         if (job.phase() == Phase.FOLLOWING && job.following().mixedWith() != null) {
             return "job " + job.id() + " is going over to cluster "
                     + job.following().mixedWith();

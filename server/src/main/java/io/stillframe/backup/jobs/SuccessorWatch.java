@@ -283,11 +283,9 @@ final class SuccessorWatch {
                 .toList();
     }
 
-    /** A switchover that has paused the cluster decides for itself. The claim brings back a closing that a repair has lost. */
+    /** A switchover that has paused the cluster decides for itself. */
     private boolean isWatching() {
-        ClusterRole role = ledger.role();
-        return role instanceof ClusterRole.Serving
-                || (role instanceof ClusterRole.Closed closed && closed.successor() == null);
+        return ledger.role() instanceof ClusterRole.Serving;
     }
 
     private boolean mayClose() {

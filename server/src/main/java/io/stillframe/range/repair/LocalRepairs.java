@@ -81,6 +81,11 @@ public final class LocalRepairs implements RepairPort {
             long bornAt = replicasAndRemnants()
                     .mapToLong(replica -> RepairedStates.succeededAt(replica.shape()))
                     .reduce(0, Math::max);
+            RoleSeen role = replicasAndRemnants()
+                    .filter(replica -> replica.descriptor().holdsKeys())
+                    .map(replica -> RepairedStates.roleIn(
+                            replica.shape(), replica.view().holdsLease()))
+                    .reduce(RoleSeen.NOTHING, RoleSeen::and);
             return shop.askWriter(stored -> new Findings(
                     shop.node().id(),
                     served,
@@ -97,7 +102,8 @@ public final class LocalRepairs implements RepairPort {
                     fences,
                     replaying,
                     shop.store().gcThreshold(),
-                    bornAt));
+                    bornAt,
+                    role));
         });
     }
 

@@ -42,18 +42,27 @@ public final class FenceToken {
         return closes ? even + 1 : even;
     }
 
+    /** About when that token of the cluster's was given, or 0 for none. */
+    public static long timeOf(long token) {
+        return token == 0 ? 0 : TimeUnit.MILLISECONDS.toNanos((token - CLUSTER_START) / 2);
+    }
+
     static boolean isOfCluster(long token) {
         return CLUSTER_START <= token && token < CLUSTER_END;
     }
 
     /** Whether that token of the cluster's turns requests away for good, and not for a moment. */
-    static boolean closes(long token) {
+    public static boolean closes(long token) {
         return token % 2 == 1;
     }
 
     /** Round 0 is the load of the backups that the job began with. */
     public static long ofRound(long job, int round) {
         return job | ((long) round << Integer.SIZE);
+    }
+
+    public static int roundOf(long token) {
+        return (int) (token >>> Integer.SIZE);
     }
 
     public static long ofUndoing(long job) {

@@ -145,6 +145,15 @@ public final class RepairedStates {
                         : new RepairPort.FenceSeen(fence.job(), Span.ALL, fence.until()));
     }
 
+    /** Only a leaseholder is sure to know what has been loaded. */
+    public static RepairPort.RoleSeen roleIn(RangeShape shape, boolean serves) {
+        Fences fences = shape.fences();
+        return fences.all().stream()
+                .filter(Fences.Fence::isOfCluster)
+                .map(fence -> new RepairPort.RoleSeen(fence.job(), fence.stands(), false))
+                .reduce(new RepairPort.RoleSeen(0, false, serves && fences.mayAwaitRows()), RepairPort.RoleSeen::and);
+    }
+
     /** The keys behind the gate that no restore has reached, or only one that was undone. They have no row that counts. */
     public static List<Span> bareIn(RangeShape shape) {
         List<Fences.Fence> all = shape.fences().all();

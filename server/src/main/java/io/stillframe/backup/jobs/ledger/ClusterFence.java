@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.backup.api.RecoveryCalls;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.jobs.ledger.ClusterRole.Change;
@@ -19,6 +20,7 @@ import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindSuccessor;
 import io.stillframe.protocol.FindSuccessor.Successor;
 import io.stillframe.protocol.StillframeException;
+import io.stillframe.range.RepairPort.RoleSeen;
 import io.stillframe.range.state.FenceToken;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,13 +49,21 @@ public final class ClusterFence {
     private static final Duration REVIEW_PERIOD = Duration.ofMillis(100);
 
     /** @param addresses null unless the successor has every acknowledged write, so that clients may follow */
-    record Closed(String successor, String why, @Nullable Successor addresses) {}
+    record Closed(String successor, String why, @Nullable Successor addresses) {
+        /** For a successor whose id a repair has lost. */
+        static final String UNKNOWN = "unknown";
+
+        static Closed forUnknown(String why) {
+            return new Closed(UNKNOWN, why, null);
+        }
+    }
 
     /**
      * @param paused it comes before {@code closed}, which holds again afterwards
      * @param destination where a pause is meant to lead
      * @param bornAt if not 0, the change ends the restore of all keys that is beneath the fence, at this time
      * @param settled whether every range has the token
+     * @param knownFrom if not 0, a repair has given the token for a change that it had missed, and that was no earlier than this
      */
     record Row(
             long token,
@@ -62,16 +72,42 @@ public final class ClusterFence {
             @Nullable Closed closed,
             long reopenedAt,
             long bornAt,
-            boolean settled) {
+            boolean settled,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long knownFrom) {
         static final Row FIRST = new Row(0, false, null, null, 0, 0, true);
+
+        Row(
+                long token,
+                boolean paused,
+                @Nullable Successor destination,
+                @Nullable Closed closed,
+                long reopenedAt,
+                long bornAt,
+                boolean settled) {
+            this(token, paused, destination, closed, reopenedAt, bornAt, settled, 0);
+        }
 
         boolean stands() {
             return paused || closed != null;
         }
+
+        boolean isShut() {
+            return closed != null && !paused;
+        }
+
+        long changedAt() {
+            return knownFrom != 0 ? knownFrom : FenceToken.timeOf(token);
+        }
+
+        Row afterSettling() {
+            return new Row(token, paused, destination, closed, reopenedAt, 0, true, knownFrom);
+        }
     }
 
     /** It holds while the fence's {@code reopenedAt} is the same. */
-    record Erased(long reopenedAt) {}
+    record Erased(
+            long reopenedAt,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inDoubt) {}
 
     private final Term term;
     private final JobStore store;
@@ -98,7 +134,7 @@ public final class ClusterFence {
 
     /** Call it once, as the term begins. */
     public void start(Ledger ledger) {
-        if (!row().settled()) {
+        if (!row().settled() && settling.isDone()) {
             settling = settle(row(), CompletableFuture.allOf());
         }
         term.leader().handle(RecoveryCalls.Reopen.class, _ -> reopen());
@@ -119,13 +155,13 @@ public final class ClusterFence {
             return roleUnder(job, row);
         }
         if (row.closed() != null) {
-            return isErased()
-                    ? new ClusterRole.Erased()
+            Erased erasure = erasure();
+            String successor = row.closed().successor();
+            return erasure != null
+                    ? new ClusterRole.Erased(erasure.inDoubt())
                     : new ClusterRole.Closed(
-                            row.closed().successor(), row.closed().why());
-        }
-        if (isForgotten()) {
-            return new ClusterRole.Closed(null, "it was closed before `range repair`");
+                            successor.equals(Closed.UNKNOWN) ? null : successor,
+                            row.closed().why());
         }
         if (gated.getAsBoolean()) {
             return new ClusterRole.Gated();
@@ -172,13 +208,48 @@ public final class ClusterFence {
 
     /** Whether it is closed and has no keys, so that only a restore may open it. */
     public boolean isErased() {
-        return isClosed() && new Erased(reopenedAt()).equals(erased.get(KEY));
+        return erasure() != null;
+    }
+
+    private @Nullable Erased erasure() {
+        Erased row = erased.get(KEY);
+        return isClosed() && row != null && row.reopenedAt() == reopenedAt() ? row : null;
+    }
+
+    /** Brings the rows of a refounded metadata group up to the news. Safe to repeat. */
+    public void catchUp(FenceNews news) {
+        if (!term.cluster().has(Feature.SWITCHOVER)) {
+            return;
+        }
+        Row next = news.amend(row());
+        FindSuccessor.Reply notice = news.notice();
+        boolean wasErased = RoleKind.of(notice) == RoleKind.ERASED;
+        Changes changes = term.leader().changes();
+        Erased known = erased.get(KEY);
+        if ((wasErased || news.doubtsKeys(next)) && (known == null || known.reopenedAt() != next.reopenedAt())) {
+            changes.put(erased, KEY, new Erased(next.reopenedAt(), !wasErased));
+        }
+        if (notice != null) {
+            earlierClients.recall(notice.undeclaredSince(), changes);
+        }
+        if (next.equals(row())) {
+            changes.commit();
+        } else {
+            moveTo(next, changes);
+        }
+    }
+
+    /** For a rejoin that has been undone. The later token shows a repair that the keys are whole. */
+    public CompletableFuture<?> noteKeysAreBack() {
+        return row().isShut() && !isErased()
+                ? change(false, null, row().closed(), term.leader().changes())
+                : CompletableFuture.allOf();
     }
 
     /** Adds to the commit that ends a restore. */
     void noteEnd(Job restore, Changes changes) {
         if (isErasedBy(restore)) {
-            changes.put(erased, KEY, new Erased(reopenedAt()));
+            changes.put(erased, KEY, new Erased(reopenedAt(), false));
         }
     }
 
@@ -232,13 +303,10 @@ public final class ClusterFence {
 
     /** The token of the fence that a repair's ranges must be born behind, or 0 if they may serve. */
     public long tokenForNewRanges() {
-        if (isForgotten()) {
-            return FenceToken.ofCluster(token(), term.time(), true);
-        }
         return row().stands() ? token() : 0;
     }
 
-    /** Whether a repair has lost the row that closed the cluster. The nodes' settings outlast the metadata group. */
+    /** Whether a repair by version 0.8.0 has lost the row that closed the cluster, so that only the nodes remember. */
     private boolean isForgotten() {
         return !row().stands()
                 && row().settled()
@@ -322,6 +390,10 @@ public final class ClusterFence {
                 last.closed() != null && closed == null ? term.time() : last.reopenedAt(),
                 bornAt,
                 false);
+        return moveTo(next, changes);
+    }
+
+    private CompletableFuture<Void> moveTo(Row next, Changes changes) {
         CompletableFuture<Void> overtaken = settling;
         settling = settle(next, changes.put(table, KEY, next).commit());
         CompletableFuture<Void> result = settling.copy();
@@ -412,20 +484,16 @@ public final class ClusterFence {
     }
 
     private void noteSettled(Row row) {
-        term.leader()
-                .changes()
-                .put(
-                        table,
-                        KEY,
-                        new Row(row.token(), row.paused(), row.destination(), row.closed(), row.reopenedAt(), 0, true))
-                .commit();
+        term.leader().changes().put(table, KEY, row.afterSettling()).commit();
     }
 
-    /** A repaired range may lack the last change. A row from before the cluster closed must not open it. */
+    /** A repaired range may have a fence that has been lifted since. One that stands, it is born with. */
     private void renewAfterRepair(boolean repairing) {
-        Row row = row();
-        if (sawRepair && !repairing && row.token() != 0 && !isForgotten()) {
-            change(row.paused(), row.destination(), row.closed(), term.leader().changes());
+        FindSuccessor.Reply notice = term.leader().settings().fence();
+        if (isForgotten()) {
+            catchUp(new FenceNews(term.time(), RoleSeen.NOTHING, notice, 0, 0, false, false, 0));
+        } else if (sawRepair && !repairing && row().token() != 0 && !row().stands()) {
+            change(false, null, null, term.leader().changes());
         }
         sawRepair = repairing;
     }

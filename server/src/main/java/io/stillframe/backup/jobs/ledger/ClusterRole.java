@@ -37,12 +37,16 @@ public sealed interface ClusterRole {
     /**
      * It still has its own keys.
      *
-     * @param successor null if a repair has lost the row, and only the nodes remember
+     * @param successor null if a repair has lost that
      */
     record Closed(@Nullable String successor, String why) implements ClusterRole {}
 
-    /** Closed, and without keys. */
-    record Erased() implements ClusterRole {}
+    /**
+     * Closed, and without keys.
+     *
+     * @param inDoubt whether a repair has lost a job of all keys, which may have left any mixture of them
+     */
+    record Erased(boolean inDoubt) implements ClusterRole {}
 
     /** All that moves the cluster's fence. Jobs change the role too, as {@code Gate} allows. */
     enum Change {
@@ -116,6 +120,9 @@ public sealed interface ClusterRole {
             case Closed(String successor, String why) ->
                 "it serves no keys: %s. To serve them here again, make sure that %s does not, and run `stillframe reopen`"
                         .formatted(why, successor == null ? "its successor" : "cluster " + successor);
+            case Erased(boolean inDoubt)
+            when inDoubt ->
+                "it is closed, and `range repair` has lost a job that may have replaced or erased its keys. Run `stillframe restore URI` or, if keys are left, add --follow --rejoin";
             case Erased _ ->
                 "it is closed, and its keys were erased when its standby job was cancelled. Run `stillframe restore URI`, with --follow to make it a standby again";
         };

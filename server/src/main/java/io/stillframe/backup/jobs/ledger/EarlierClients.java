@@ -45,6 +45,11 @@ final class EarlierClients {
         put(new Row(true, undeclaredSince()), changes);
     }
 
+    /** Takes what the nodes remember of a row that a repair has lost. */
+    void recall(long undeclaredSince, Changes changes) {
+        put(new Row(mayBeSentHere(), undeclaredSince), changes);
+    }
+
     Changes noteDeclared(Changes changes) {
         return put(new Row(mayBeSentHere(), 0), changes);
     }

@@ -7,6 +7,7 @@ import io.stillframe.backup.jobs.state.Order;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Renaming;
 import io.stillframe.environment.Feature;
+import io.stillframe.history.Birth;
 import io.stillframe.history.Branch;
 import io.stillframe.history.Branch.Cause;
 import io.stillframe.history.Branches;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Enters the forks of this cluster's history among its {@link Branches}. Every step is safe to repeat, and does nothing before the upgrade is final. */
 public record Forks(Term term) {
+    private static final String OF_JOB = "job-";
 
     /** What a backup saves. */
     List<Branch> saved() {
@@ -36,6 +38,28 @@ public record Forks(Term term) {
                 .mapToLong(Branch::openedAt)
                 .max()
                 .orElse(0);
+    }
+
+    public Optional<Birth> birth() {
+        return branches().birthBy(Long.MAX_VALUE);
+    }
+
+    /** The job that gave the last birth, or 0. */
+    public long jobOfBirth() {
+        String start = idOf(OF_JOB);
+        return own().filter(branch -> branch.cause() == Cause.RESTORE)
+                .mapToLong(branch -> Long.parseLong(branch.id().substring(start.length())))
+                .reduce(0, Math::max);
+    }
+
+    /** Takes in the ledger of one of this cluster's own backups, which a refounded metadata group may be behind. */
+    public CompletableFuture<?> recall(List<Branch> saved) {
+        String own = term.cluster().clusterId();
+        return isOn() && !branches().recalling(saved).equals(branches())
+                ? term.leader()
+                        .changeSettings(
+                                settings -> settings.with(new Branches(own, settings.branches()).recalling(saved)))
+                : CompletableFuture.allOf();
     }
 
     /** The other clusters that this one's branches have forked from. */
@@ -76,7 +100,7 @@ public record Forks(Term term) {
         }
         List<Branch> news = new ArrayList<>(branches().newsOf(source, saved.branches()));
         Branches known = branches().with(news);
-        String id = idOf("job-" + restore.id());
+        String id = idOf(OF_JOB + restore.id());
         Cause cause = causeOf(restore);
         Branch fork = known.find(id)
                 .orElseGet(() -> known.forkFrom(

@@ -298,6 +298,23 @@ public final class Ledger {
         }
     }
 
+    /** Makes the source that of the last birth, if a repair has lost its row. Whether it was declared the successor is lost too. */
+    public void recallSource(@Nullable Location collection) {
+        Source row = source();
+        long job = forks.jobOfBirth();
+        forks.birth()
+                .filter(_ -> row == null || row.job() < job)
+                .map(birth -> new Source(
+                        birth.source(),
+                        birth.asOf(),
+                        job,
+                        isGated(),
+                        false,
+                        collection == null ? null : collection.withKeyFile(null)))
+                .ifPresent(
+                        found -> term.leader().changes().put(source, KEY, found).commit());
+    }
+
     Collection<Loss> losses() {
         return losses.rows().values();
     }

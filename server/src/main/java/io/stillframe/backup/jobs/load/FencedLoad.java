@@ -113,7 +113,9 @@ final class FencedLoad {
         run.waitFor("its writes to be undone");
         RestoreFences fences = fences(job, run);
         Fence fence = fences.undoing();
-        return fences.raise(fence)
+        return ledger.clusterFence()
+                .closeIfErased(job)
+                .thenCompose(_ -> fences.raise(fence))
                 .thenCompose(_ -> way.apply(fences, fence))
                 .thenCompose(_ -> afterLastWrite(job, Phase.FINISHING));
     }

@@ -61,6 +61,11 @@ record NextRound(
         // One that an earlier release started on incomplete backups goes on with them.
         boolean accepts = acceptsIncomplete || plan.source().mayLackKeys();
         Search search = new Search(source, plan.asOf(), !promoted, accepts, Set.copyOf(following.suspects()));
+        if (following.isAdrift()) {
+            long reached = following.savedUpTo(plan.asOf()) - 1;
+            return Optional.of(toAnyFull(
+                    archive, new Search(source, reached, false, accepts, search.avoided()), following, mayLeap));
+        }
         if (following.mixedWith() != null) {
             // No changes lead on from keys that are partly another cluster's.
             return toSuccessorsFull(archive, search, following)
@@ -106,6 +111,22 @@ record NextRound(
                             + Timestamps.format(Math.max(planner.least, latest.asOf())));
         }
         return next;
+    }
+
+    private static NextRound toAnyFull(Archive archive, Search search, Following following, boolean mayLeap) {
+        int turn = following.failures() / 2;
+        return Optional.ofNullable(archive.follower().fromFull(search, 0, turn, false))
+                .or(() -> Optional.ofNullable(archive.follower().fromFull(search.avoidingNone(), 0, turn, false)))
+                .map(chain -> new NextRound(
+                        new Round(Way.COMPARISON, chain.ids(), chain.asOf(), false), archive.configurationOf(chain)))
+                .or(() -> mayLeap ? toSuccessorsFull(archive, search, following) : Optional.empty())
+                .orElseThrow(() -> {
+                    archive.follower().requireNewestIsOpen(search);
+                    return new StillframeException(
+                            ErrorCode.UNAVAILABLE,
+                            "`range repair` has lost the time of its keys, so they must be compared with a backup, and the collection has none that reaches "
+                                    + Timestamps.format(search.reached() + 1));
+                });
     }
 
     /** Keys that hold writes which the successor lacks stay as they are, since they may be the last copy that can be served. */

@@ -63,9 +63,11 @@ public record OnlineProcedure(
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
         return switch (job.phase()) {
             case PREPARING ->
-                planner.prepare(job, run)
-                        .thenCompose(planned ->
-                                tryOnNodes(planned, run).thenCompose(_ -> load.afterLastWrite(planned, Phase.FENCING)));
+                isReplacement(job)
+                        ? planner.resume(job, run)
+                        : planner.prepare(job, run)
+                                .thenCompose(planned -> tryOnNodes(planned, run)
+                                        .thenCompose(_ -> load.afterLastWrite(planned, Phase.FENCING)));
             case FENCING -> open(job, run).thenApply(_ -> job.in(Phase.WORKING));
             case WORKING ->
                 job.restore().expectedBytes() == 0
@@ -79,6 +81,12 @@ public record OnlineProcedure(
                         .thenApply(_ -> job.in(Phase.ENDED));
             case FOLLOWING, ERASING, UNFENCING, ENDED -> throw job.hasNoSuchStep();
         };
+    }
+
+    /** Whether it only goes on for the job that gave the cluster its birth, and that a repair has lost. */
+    private boolean isReplacement(Job job) {
+        long bearer = ledger.forks().jobOfBirth();
+        return bearer != 0 && bearer < job.id();
     }
 
     private static Work.Load workOf(Job job) {
@@ -102,6 +110,9 @@ public record OnlineProcedure(
 
     private CompletableFuture<?> open(Job job, PhaseRun run) {
         RestoreFences fences = load.fences(job, run);
+        if (isReplacement(job)) {
+            return fences.lift(fences.unloaded());
+        }
         return inheritance
                 .take(job)
                 .thenCompose(_ -> ledger.forks().forkFor(job, inheritance.expected(job)))

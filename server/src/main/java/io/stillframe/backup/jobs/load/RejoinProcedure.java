@@ -38,7 +38,12 @@ record RejoinProcedure(
                         .thenCompose(_ -> inheritance.standDown(run::isStopped))
                         .thenApply(_ -> asStandby(job, run));
             }
-            case ERASING, UNFENCING, FINISHING, FOLLOWING, ENDED -> rollbacks.step(job, run);
+            case ERASING, UNFENCING, FINISHING, FOLLOWING, ENDED ->
+                rollbacks
+                        .step(job, run)
+                        .thenCompose(next -> next.hasEnded() && !run.isStopped()
+                                ? ledger.clusterFence().noteKeysAreBack().thenApply(_ -> next)
+                                : completedFuture(next));
         };
     }
 

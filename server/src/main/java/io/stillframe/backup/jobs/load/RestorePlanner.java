@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs.load;
 
+import io.stillframe.archive.Archive;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.backup.jobs.ledger.Inheritance;
 import io.stillframe.backup.jobs.ledger.Ledger;
@@ -83,6 +84,25 @@ final class RestorePlanner {
                                 .thenApply(_ ->
                                         chosen.plan(closure(job.order(), fences.afterBackups(now)), job.following()))))
                 .thenApply(plan -> job.with(plan).in(Phase.FENCING));
+    }
+
+    /** For an online restore that takes the place of one which a repair has lost. The cluster has been born with that state already. */
+    CompletableFuture<Job> resume(Job job, PhaseRun run) {
+        run.waitFor("the collection");
+        Order order = job.order();
+        return term.archives()
+                .call(order.collection(), archive -> {
+                    Archive.State state = archive.states()
+                            .toRestore(order.asOf(), order.collection().cluster(), order.span(), true);
+                    return new Chosen(
+                            Strays.idOf(archive), new RestoreSource(state.chain(), null, state.mayLackKeys()));
+                })
+                .thenCompose(chosen -> (run.isStopped()
+                                ? CompletableFuture.allOf()
+                                : holds.begin(job, chosen.source().chain()))
+                        .thenApply(_ -> chosen.plan(new SpanClosing.BehindGate(), job.following())))
+                .thenApply(plan ->
+                        job.with(plan.withVisibleAt(ledger.forks().bornAt())).in(Phase.FENCING));
     }
 
     CompletableFuture<RestoreRanges.Division> divide(Job job, int nodes) {

@@ -100,7 +100,7 @@ public final class Standby {
     CompletableFuture<Job> step(Job job, PhaseRun run) {
         Following following = job.following();
         Round round = following.round();
-        if (following.promotion().compareTo(Promotion.AT_ONCE) >= 0) {
+        if (following.promotion().compareTo(Promotion.AT_ONCE) >= 0 && !following.isAdrift()) {
             return openAtOnce(job, run, round);
         }
         if (round != null && round.way() == Way.RELAY) {

@@ -29,6 +29,7 @@ public record Following(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> suspects,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long relayedFrom) {
     private static final int SUSPECTS_MAX = 64;
+    private static final long ANY_TIME = Long.MAX_VALUE;
 
     public static final Following START = new Following(0, null, Promotion.NONE, null, false, 0, 0, List.of(), 0);
 
@@ -93,8 +94,22 @@ public record Following(
     }
 
     public Following beginning(Round next) {
+        Round begun = isAdrift()
+                ? new Round(next.way(), next.chain(), next.asOf(), next.last(), ANY_TIME, next.successor())
+                : next;
         return new Following(
-                rounds + 1, next, promotion, problem, needsKey, failures, carefulBefore, suspects, relayedFrom);
+                rounds + 1, begun, promotion, problem, needsKey, failures, carefulBefore, suspects, relayedFrom);
+    }
+
+    /** For a job whose ranges have begun so many rounds, of which the metadata group has lost some. */
+    public Following adriftAfter(int begun) {
+        Round lost = new Round(Way.UNPLANNED, List.of(), ANY_TIME, false);
+        return new Following(begun, lost, promotion, null, false, 0, 0, suspects, relayedFrom);
+    }
+
+    /** Whether its keys may be of any times, so that no round can be undone, and only a comparison makes them exact. */
+    public boolean isAdrift() {
+        return round != null && round.furthest() == ANY_TIME;
     }
 
     public Following caughtUp() {
