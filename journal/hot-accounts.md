@@ -64,6 +64,14 @@ Each cell is the p99 in ms, through 30 gateways, for a few seconds at a fixed ra
 
 Through 200 Java clients, which also keep their order, the first case fell from 9,294 with five refusals to 1,651 with none. So the line no longer grows, but its p99 is still five to ten times a lone transfer's.
 
+Those cells are of one seed each. In 0.8.1 a change of messages' sizes reshuffled the test's seed, and took the second case from 1,386 to over its limit of 1,500. Five seeds showed that four generations
+had no margin there, and that three cost the first case nothing that its spread would show. So three are kept. The first case passes 1,500 on one seed in five with either.
+
+| Generations | First case, seeds 1 to 5 | Second case |
+|---|---|---|
+| Four | 1,211; 2,023; 989; 1,247; 1,233 | 1,519; 1,543; 1,623; 1,570; 1,314 |
+| Three | 1,018; 1,788; 951; 1,442; 1,355 | 1,218; 1,123; 1,314; 1,148; 1,181 |
+
 - **A design that lost** let debits pass the credits that wait, and kept all credits out until those debits were answered. It halved the second case, but through Java clients took the first from 9.3 s to 11 s.
   Every transfer between two hot accounts then meets two closed doors. It was a switch in a trial build, and was not committed.
 - **Credits must stop at times.** A debit may be declined only if the balance was too low at some moment. While credits flow, the stored balance always covers the pending debits, so there is no such moment.

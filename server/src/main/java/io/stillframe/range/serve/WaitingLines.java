@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WaitingLines {
     /** A debit is overdue once it has seen the key's holds end and be replaced so many times. */
-    private static final int GENERATIONS_MAX = 4;
+    private static final int GENERATIONS_MAX = 3;
 
     private final Map<Key, Line> lines = new HashMap<>();
     private final Map<Integer, Integer> linesByHash = new HashMap<>();
