@@ -1,5 +1,6 @@
 package io.stillframe.sim.cluster;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.archive.Archive;
@@ -76,6 +77,9 @@ public final class OnlineScenario {
         };
         simulator.after(2 * FAULTY_PERIOD.toNanos(), heal);
 
+        if (repairs) {
+            withholdOneUntilTheRepair();
+        }
         JobInfo job = restoreUntilServing(nemesis);
         simulator.after(FAULTY_PERIOD.toNanos(), heal);
         long healedAtNanos = simulator.nowNanos() + FAULTY_PERIOD.toNanos();
@@ -176,6 +180,20 @@ public final class OnlineScenario {
         }
         world.destination().alsoAroundEachCall((_, name) -> {
             if (unreachable.contains(name)) {
+                throw MemoryDestination.outage();
+            }
+        });
+    }
+
+    /** From the start, since the load can end before the terminal has heard that it began. */
+    private void withholdOneUntilTheRepair() {
+        String withheld = simulator.pick(world.destination().files().keySet().stream()
+                .filter(name -> name.endsWith(".data"))
+                .toList());
+        AtomicBoolean isBack = new AtomicBoolean();
+        returns.add(() -> isBack.set(true));
+        world.destination().alsoAroundEachCall((_, name) -> {
+            if (name.equals(withheld) && !isBack.get()) {
                 throw MemoryDestination.outage();
             }
         });

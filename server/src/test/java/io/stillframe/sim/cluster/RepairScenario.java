@@ -57,6 +57,7 @@ public final class RepairScenario {
 
     private final Set<String> followed = new HashSet<>();
     private @Nullable ReturnPlot plot;
+    private @Nullable GapPlot gap;
     private boolean reshaping = true;
 
     /** The true time of the loss, if no clock that is left shows it. */
@@ -93,7 +94,10 @@ public final class RepairScenario {
         reshape();
         runForUpTo(3);
         boolean scheduled = simulator.chance(0.8);
-        if (scheduled) {
+        if (!mistimed && simulator.seed % 6 == 5) {
+            gap = new GapPlot(simulator, terminal);
+            gap.begin();
+        } else if (scheduled) {
             schedule();
         }
         plot = !mistimed && simulator.seed % 3 == 0 ? new ReturnPlot(simulator, terminal, hosts) : null;
@@ -104,13 +108,14 @@ public final class RepairScenario {
                 && simulator.chance(0.15);
         lose(apart, clerks);
         clerks.setPauseMax(apart ? Duration.ofSeconds(5) : world.shape().thinkTimeMax());
-        boolean withoutBackup = !scheduled || simulator.chance(0.1);
+        boolean withoutBackup = gap == null && (!scheduled || simulator.chance(0.1));
+        String from = gap == null ? null : Schedules.URI;
         long stoppedBy = slowClocks == SlowClocks.SOME_SURVIVORS
                 ? simulator.newMachine("watch").start().wallNanos()
                 : 0;
         int lostAtFirst = disaster.lost.size();
         RepairReport report = disaster.repair(
-                new RepairRanges(disaster.lost, null, null, withoutBackup, false, !apart, false, stoppedBy, false),
+                new RepairRanges(disaster.lost, from, null, withoutBackup, false, !apart, false, stoppedBy, false),
                 true);
         if (disaster.lost.size() > lostAtFirst) {
             // The further loss may be the returned node, or have the copy that replaced that node's.
@@ -134,6 +139,9 @@ public final class RepairScenario {
                 .forEach(this::requireNoSecondState);
         if (plot != null) {
             plot.judge(state);
+        }
+        if (gap != null && world.shape().retention().toHours() > 0) {
+            gap.judge(report, this::unlessRefused, this::savedAt);
         }
         if (report.spans().stream().anyMatch(span -> span.openedAt() < unwitnessedTime)) {
             simulator.count("repairs behind the lost nodes' time");
@@ -224,9 +232,12 @@ public final class RepairScenario {
             List<Integer> holders = plot.leave();
             hosts.stream().filter(host -> holders.contains(host.nodeId())).forEach(disaster.victims::add);
         }
-        if (plot == null && simulator.chance(0.6)) {
+        if (gap != null || (plot == null && simulator.chance(0.6))) {
             separate(List.of(simulator.pick(disaster.survivors())));
             simulator.runFor(Duration.ofNanos(simulator.between(Duration.ofMillis(100), Duration.ofSeconds(20))));
+        }
+        if (gap != null) {
+            gap.leaveGap(world.shape().retention().toHours() > 0);
         }
         if (simulator.chance(0.1)) {
             terminal.send(
