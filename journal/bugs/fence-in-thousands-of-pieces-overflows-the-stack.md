@@ -7,7 +7,7 @@ Each parcel then overflowed the stack. `job cancel` did so in a log entry, and s
 
 **Cause.** A merge put the two lists of fences together, and joined nothing. `admitLoad` recursed once for each piece, and every key passed all pieces. Placement knew nothing of loads.
 
-**Fix.** [Pieces are joined and indexed](../pieces-of-fences.md), also as a state is read, and nothing recurses over them. `nextReadable` had the same recursion. The store gets one clearing for pieces that touch, where it passed all for each.
+**Fix.** [Pieces are joined and indexed](../pieces-of-fences.md), also as a state is read, and nothing recurses over them. `nextReadable` had the same recursion. The store gets one clearing for pieces that touch. A compaction passed all clearings at the bounds of each, and sweeps them once instead.
 A leaseholder reports that its range awaits a load, and placement merges it no sooner than `range.merge-after` from then on.
 
 **Cost.** Small ranges do not merge beneath a paused restore or import. A leaseholder or metadata leader of an earlier release does not know the new field, and merges as before.

@@ -1,5 +1,7 @@
 package io.stillframe.storage.compact;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
@@ -25,6 +27,11 @@ public final class KeptHistory {
 
     private final List<Clearing> expected = new ArrayList<>();
     private final long threshold;
+
+    /** Those that start after the present key, and those that started by it, the earliest first. Some of the latter have ended. */
+    private final PriorityQueue<Clearing> ahead = new PriorityQueue<>(Comparator.comparing(one -> one.span().start()));
+
+    private final PriorityQueue<Clearing> begun = new PriorityQueue<>(Comparator.comparingLong(Clearing::after));
     private long present;
 
     /** The first key for which {@link #present} may not hold, if there is one. */
@@ -38,6 +45,7 @@ public final class KeptHistory {
                 expected.addAll(decode(rows.takeValue()));
             }
         }
+        ahead.addAll(expected);
     }
 
     public static byte[] encode(List<Clearing> clearings) {
@@ -66,15 +74,17 @@ public final class KeptHistory {
     }
 
     private void moveTo(Key key) {
-        present = threshold;
-        changesAt = null;
-        for (Clearing clearing : expected) {
-            Span span = clearing.span();
-            present = span.contains(key) ? Math.min(present, clearing.after()) : present;
-            Key edge = span.contains(key) ? span.end() : span.start();
-            if (key.isBefore(edge) && (changesAt == null || edge.isBefore(changesAt))) {
-                changesAt = edge;
-            }
+        while (!ahead.isEmpty() && !key.isBefore(ahead.element().span().start())) {
+            begun.add(ahead.remove());
+        }
+        while (!begun.isEmpty() && !begun.element().span().endsAfter(key)) {
+            begun.remove();
+        }
+        Clearing earliest = begun.peek();
+        present = earliest == null ? threshold : Math.min(threshold, earliest.after());
+        changesAt = ahead.isEmpty() ? null : ahead.element().span().start();
+        if (earliest != null && !earliest.span().end().isEmpty() && (changesAt == null || !earliest.span().endsAfter(changesAt))) {
+            changesAt = earliest.span().end();
         }
     }
 }
