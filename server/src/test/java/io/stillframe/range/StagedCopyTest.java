@@ -90,6 +90,25 @@ class StagedCopyTest {
                 .allMatch(i -> cluster.node(3).store.latest(Key.of("n" + i)).isLive());
     }
 
+    @Test
+    void aDiskWithoutRoomForBothStillGetsItsCopy() {
+        fallBehind(Missed.WRITES);
+        TestNode small = cluster.node(3);
+        cluster.heal();
+        cluster.lose((_, message) -> {
+            if (message instanceof PeerMessage.OfCopy step) {
+                boolean hasBoth = step instanceof PeerMessage.CopyPart
+                        && small.store.latest(Key.of("gone")).isLive()
+                        && !small.store.latest(Key.of("b")).isLive();
+                small.ranges.setDiskSpace(hasBoth ? 0 : 1L << 40, hasBoth);
+            }
+            return false;
+        });
+        cluster.run(20_000);
+
+        assertThatNode3HasCaughtUp();
+    }
+
     private void assertThatNode3HasCaughtUp() {
         for (String key : List.of("a", "b", "gone", "z")) {
             assertThat(cluster.node(3).store.latest(Key.of(key)))

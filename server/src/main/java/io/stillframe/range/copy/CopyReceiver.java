@@ -42,11 +42,9 @@ import io.stillframe.storage.Store;
 import io.stillframe.storage.run.CopiedSlice;
 import io.stillframe.wal.Wal;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -75,6 +73,9 @@ public final class CopyReceiver {
 
     private static final Knob SILENCE = Knob.time("silence of a copy", Duration.ofSeconds(30), Duration.ofSeconds(1));
     private static final Knob SILENCE_OF_DEAD = Knob.time("silence of a dead node's copy", Duration.ofSeconds(2));
+
+    /** Until then the next copy is not staged. */
+    private static final Duration ROOMLESS_FOR = Duration.ofMinutes(5);
 
     private static final class Copy {
         final int sender;
@@ -149,8 +150,8 @@ public final class CopyReceiver {
     private final MemoryBudget budget;
     private final Map<Long, Copy> copies = new LinkedHashMap<>();
 
-    /** The ranges whose staged parts have filled the disk. */
-    private final Set<Long> roomless = new HashSet<>();
+    /** The ranges whose staged parts have filled the disk, and when. */
+    private final Map<Long, Long> roomless = new LinkedHashMap<>();
 
     private volatile long sendersBytesPerSecond = ByteRate.UNLIMITED;
 
@@ -278,7 +279,7 @@ public final class CopyReceiver {
     }
 
     private boolean needsStaging(RangeDescriptor range) {
-        return !roomless.contains(range.id())
+        return !roomless.containsKey(range.id())
                 && Stream.concat(
                                 Stream.ofNullable(replicas.get(range.id())),
                                 Stream.concat(
@@ -442,7 +443,7 @@ public final class CopyReceiver {
         Copy copy = find(part);
         if (copy == null || (!copy.hasAllParts && !hasRoomFor(copy.range()))) {
             if (copy != null && !copy.staged.isEmpty()) {
-                roomless.add(part.rangeId());
+                roomless.put(part.rangeId(), node.loop().nanoTime());
                 copy.withdrawn = true;
             }
             reply(from, new CopyReply(part.rangeId(), part.copyId(), part.number(), Verdict.REFUSED));
@@ -497,7 +498,7 @@ public final class CopyReceiver {
         file.write(part, written -> {
             CopiedSlice finished = part.finished();
             if (!written && copy.isStaged()) {
-                roomless.add(part.rangeId());
+                roomless.put(part.rangeId(), node.loop().nanoTime());
             }
             if (!written || !copy.isCurrent()) {
                 end(copy, Verdict.REFUSED);
@@ -529,7 +530,7 @@ public final class CopyReceiver {
                 if (written) {
                     askForNext(copy, part);
                 } else {
-                    roomless.add(part.rangeId());
+                    roomless.put(part.rangeId(), node.loop().nanoTime());
                     end(copy, Verdict.REFUSED);
                 }
             });
@@ -588,6 +589,7 @@ public final class CopyReceiver {
 
     /** Forgets copies whose sender has given up or fallen silent, so that another may begin. */
     public void tick() {
+        roomless.values().removeIf(since -> node.loop().nanoTime() - since > ROOMLESS_FOR.toNanos());
         for (Copy copy : List.copyOf(copies.values())) {
             boolean alive = liveness.heldFrom(copy.sender) != Promises.NO_EPOCH;
             long silence = node.loop().nanoTime() - copy.heardNanos;

@@ -1,7 +1,5 @@
 package io.stillframe.storage.compact;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import io.stillframe.protocol.ByteReader;
 import io.stillframe.protocol.ByteWriter;
 import io.stillframe.protocol.Key;
@@ -13,7 +11,9 @@ import io.stillframe.storage.row.Clearing;
 import io.stillframe.storage.row.Row;
 import io.stillframe.storage.row.RowSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,8 @@ public final class KeptHistory {
     private final long threshold;
 
     /** Those that start after the present key, and those that started by it, the earliest first. Some of the latter have ended. */
-    private final PriorityQueue<Clearing> ahead = new PriorityQueue<>(Comparator.comparing(one -> one.span().start()));
+    private final PriorityQueue<Clearing> ahead =
+            new PriorityQueue<>(Comparator.comparing(one -> one.span().start()));
 
     private final PriorityQueue<Clearing> begun = new PriorityQueue<>(Comparator.comparingLong(Clearing::after));
     private long present;
@@ -83,7 +84,9 @@ public final class KeptHistory {
         Clearing earliest = begun.peek();
         present = earliest == null ? threshold : Math.min(threshold, earliest.after());
         changesAt = ahead.isEmpty() ? null : ahead.element().span().start();
-        if (earliest != null && !earliest.span().end().isEmpty() && (changesAt == null || !earliest.span().endsAfter(changesAt))) {
+        if (earliest != null
+                && !earliest.span().end().isEmpty()
+                && (changesAt == null || !earliest.span().endsAfter(changesAt))) {
             changesAt = earliest.span().end();
         }
     }

@@ -1,6 +1,5 @@
 package io.stillframe.sim.cluster;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stillframe.backup.api.JobCalls;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Backups are taken by hand, and a full while a survivor is cut off. So no incremental leads from that one to the newest. */
 final class GapPlot {
@@ -43,10 +43,16 @@ final class GapPlot {
     }
 
     /** The repaired keys agree with the backups after the gap, and before it wherever a survivor was used. */
-    void judge(RepairReport report, BiFunction<Span, Long, @Nullable List<Version>> stateAt, LongFunction<List<Version>> savedAt) {
+    void judge(
+            RepairReport report,
+            BiFunction<Span, Long, @Nullable List<Version>> stateAt,
+            LongFunction<List<Version>> savedAt) {
         for (RepairedSpan span : report.spans()) {
             // A span that was repaired twice has the worse of both.
-            if (report.spans().stream().filter(other -> other.span().overlaps(span.span())).count() > 1) {
+            if (report.spans().stream()
+                            .filter(other -> other.span().overlaps(span.span()))
+                            .count()
+                    > 1) {
                 continue;
             }
             boolean bridged = span.source() == Source.BOTH && span.historyFrom() == full;
