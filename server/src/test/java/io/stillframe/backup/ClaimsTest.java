@@ -46,7 +46,9 @@ class ClaimsTest extends FailoverFixture {
 
     @Test
     void norDoesATakeOverOfTheBackups() {
-        next.nodes.forEach(node -> node.hang("backup-coordinator"));
+        pass(5);
+        // Its first visit only looks, and the second takes over.
+        destination.beforeEachCall((_, _) -> next.nodes.forEach(node -> node.hang("backup-coordinator")));
         ScheduleCalls.AddSchedule add = new ScheduleCalls.AddSchedule(
                 7,
                 TestCluster.URI,
@@ -55,6 +57,7 @@ class ClaimsTest extends FailoverFixture {
                 true);
         assertThatThrownBy(() -> next.await(() -> next.client.call(add, Duration.ofMinutes(1))))
                 .hasMessageContaining("did not finish");
+        endOutage();
         next.nodes.forEach(TestNode::release);
 
         pass(5);
