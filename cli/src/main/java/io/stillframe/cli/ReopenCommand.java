@@ -1,6 +1,7 @@
 package io.stillframe.cli;
 
 import io.stillframe.backup.api.RecoveryCalls;
+import io.stillframe.history.RoleKind;
 import io.stillframe.protocol.FindSuccessor;
 import picocli.CommandLine.Command;
 
@@ -11,8 +12,11 @@ import picocli.CommandLine.Command;
 final class ReopenCommand extends ClusterAction {
     @Override
     void run() {
-        FindSuccessor.Successor successor = cluster().call(new FindSuccessor()).successor();
-        if (successor != null) {
+        FindSuccessor.Reply notice = cluster().call(new FindSuccessor());
+        FindSuccessor.Successor successor = notice.successor();
+        RoleKind role = RoleKind.of(notice);
+        // In any other role it is refused whatever the successor does.
+        if (successor != null && (role == RoleKind.CLOSED || role == RoleKind.PAUSED)) {
             cluster().requireShut(successor);
         }
         RecoveryCalls.Reopened reopened = cluster().call(new RecoveryCalls.Reopen());

@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param sourceSince the same, or the last {@code reopen}. A claim of an earlier fork counts only if it is new since then
  */
 public record Lookout(long bornAt, long sourceSince, List<Place> places) {
+    /** In a cluster that has always been the source, every claim counts. So it needs no first look, nor a row that 0.7.1 lacks. */
+    public Lookout {
+        places = places.stream()
+                .map(place ->
+                        sourceSince == 0 && place.dismissed() == null ? new Place(place.uri(), Dismissed.NONE) : place)
+                .toList();
+    }
+
     /** One collection. Nothing is dismissed there until a look has succeeded since {@code sourceSince}. */
     public record Place(String uri, @Nullable Dismissed dismissed) {}
 
@@ -25,5 +33,7 @@ public record Lookout(long bornAt, long sourceSince, List<Place> places) {
             int number,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            String claim) {}
+            String claim) {
+        public static final Dismissed NONE = new Dismissed(0, "", 0, null);
+    }
 }

@@ -36,8 +36,9 @@ record ClaimLook(String uri, Numbered newest, @Nullable String collectionId, boo
         }
         String id = Strays.idOf(archive);
         // A copy that is begun anew has lost its claims, and has the same id.
-        return new ClaimLook(
-                place.uri(), newest, id, known != null && known.collectionId().equals(id));
+        boolean isNew = known != null
+                && (known.equals(Dismissed.NONE) || known.collectionId().equals(id));
+        return new ClaimLook(place.uri(), newest, id, isNew);
     }
 
     /** The cluster that has taken the place of this one's present history, or null. Release 0.7.1 noted no fork, and closed nothing. */
@@ -53,9 +54,10 @@ record ClaimLook(String uri, Numbered newest, @Nullable String collectionId, boo
         return "cluster " + newest.claim().successor() + " has been declared its successor in " + uri;
     }
 
+    /** Null if there is nothing to remember. */
     @Nullable
     Dismissed dismissed(long sourceSince) {
-        return collectionId == null
+        return collectionId == null || (sourceSince == 0 && newest.claim().forkedAt() == null)
                 ? null
                 : new Dismissed(sourceSince, collectionId, newest.number(), textOf(newest.claim()));
     }
