@@ -53,7 +53,19 @@ public enum Feature {
             Release.V0_8_1, "knowing a Redis transaction again at another node, long after its reply was lost"),
 
     /** A metadata leader of 0.8.0 would leave the nodes with an outdated one. */
-    CLUSTER_ROLES(Release.V0_8_1, "telling every node the cluster's role");
+    CLUSTER_ROLES(Release.V0_8_1, "telling every node the cluster's role"),
+
+    /** A replica of 0.8.0 would keep the pieces, and then differ. */
+    JOINED_FENCES(Release.V0_8_1, "joining the pieces of a standing fence in a merge"),
+
+    /** Version 0.7.1 deletes a newest backup without a record, which would then look lost. */
+    REACH_NOTES(Release.V0_8_1, "noting in a collection how far its backups have come"),
+
+    /** A metadata leader of 0.8.0 would let the record go out of date. */
+    SEEN_KEYS(Release.V0_8_1, "naming a change of a collection's key in `status`"),
+
+    /** A metadata leader of 0.8.0 would load the other backups over the rows of the first try. */
+    FIRST_LOAD_ROUNDS(Release.V0_8_1, "taking a standby's first load round a damaged backup");
 
     private final int release;
     private final String description;
