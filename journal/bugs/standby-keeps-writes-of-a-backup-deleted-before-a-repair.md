@@ -22,4 +22,4 @@ chain. Notes of lost writes count as windows too.
 
 **Cost.** Some 80 bytes in each manifest for 30 days after a repair, and one listing for each step of a standby.
 
-**Left.** It rests on the window. If [slow clocks end that early](slow-wall-clock-ends-the-window-of-loss-early.md), and the deleted backup lay after it, the standby is not told.
+**Left.** It rests on the window. If [slow clocks end that early](slow-wall-clock-ends-the-window-of-loss-early.md), and the deleted backup lay after it, the standby is [told by the tag of its time](slow-clocks-hide-a-repair-from-a-standby.md).

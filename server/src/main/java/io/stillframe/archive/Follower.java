@@ -1,5 +1,8 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.format.Manifest;
+import java.util.stream.LongStream;
+import io.stillframe.history.Branches;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.chain.ChainOutline;
 import io.stillframe.archive.chain.Contents;
@@ -202,11 +205,22 @@ public final class Follower {
         Stream<Window> saved = incrementals.backups().stream()
                 .flatMap(backup -> Stream.ofNullable(Configuration.in(backup, keys.keyOf(backup))))
                 .flatMap(configuration -> configuration.lost().stream());
+        if (hasTimeOfLostNodes(incrementals.backups().getLast(), held)) {
+            return true;
+        }
         return Stream.concat(saved, notedLosses(links.getFirst().clusterId(), held.first()))
                 .distinct()
                 .filter(loss -> loss.last() < incrementals.asOf())
                 .anyMatch(loss -> (loss.first() <= held.last() && held.first() <= loss.last())
                         || links.stream().anyMatch(link -> loss.contains(link.asOf())));
+    }
+
+    /** The lost nodes' time may have been ahead of the repair's, and so beyond its window. Their timestamps still have their tag. */
+    private boolean hasTimeOfLostNodes(Manifest later, Window held) {
+        Configuration saved = Configuration.in(later, keys.keyOf(later));
+        Branches branches = new Branches(later.clusterId(), saved == null ? List.of() : saved.branches());
+        return LongStream.of(held.first(), held.last())
+                .anyMatch(time -> branches.hasRepairBy(time) && branches.tags().isForeign(time));
     }
 
     /** The backups of version 0.7.0 tell of no loss. */

@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import java.time.Duration;
 import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -136,6 +137,54 @@ class BackupsInRepairTest extends RepairFixture {
 
         standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
         assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOfOneThatSlowClocksPutAfterTheRepairsWindow(boolean repairReadsTheCollection) {
+        form(3);
+        cluster.set("clock.max-jump", "2m");
+        cluster.completed(cluster.startFull());
+        TestCluster standby = new TestCluster(simulator, "b", 3, destination);
+        JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
+        pass(3);
+        node(3).cutPower();
+        machine(3).setWallError(Duration.ofSeconds(-60));
+        pass(120);
+        cluster.write(List.of(key(0)), 33);
+        JobInfo withLostWrite = cluster.completed(cluster.startIncremental());
+        standby.until(following, shown -> shown.asOf() == withLostWrite.asOf());
+        destroy(1, 2);
+        node(3).start();
+        pass(1);
+        Omissions.deleteDespiteHolds(archive, withLostWrite.id());
+
+        RepairRanges request =
+                repairReadsTheCollection ? new RepairRanges(lost, URI, null, false, false, true, false) : usual();
+        assertThat(spanOfFirstKey(repair(request)).openedAt()).isLessThan(withLostWrite.asOf());
+        if (!repairReadsTheCollection) {
+            cluster.completed(cluster.startFull());
+        }
+        pass(90);
+        cluster.write(List.of(key(1)), 44);
+        cluster.completed(cluster.startIncremental());
+
+        standby.completed(standby.call(new JobCalls.PromoteJob(following.job(), false)));
+        assertThat(standby.contents()).isEqualTo(cluster.contents());
+    }
+
+    @Test
+    void verifyingNamesTheWindowOfARepairAsAGap() {
+        form(7);
+        schedule();
+        awaitRound();
+        destroy(5, 6, 7);
+        long inWindow = spanOfFirstKey(repair(usual())).exactThrough() + 1;
+        awaitRound();
+
+        assertThatThrownBy(() -> archive.state(inWindow, null, false)).hasMessageContaining("range repair");
+        assertThat(archive.verify(null, Runnable::run).gaps())
+                .anyMatch(gap -> gap.from() < inWindow && inWindow < gap.to());
     }
 
     @Test
