@@ -34,5 +34,4 @@ And a collection is known by its id as well as its URI, so another mount point o
 
 **Cost of that.** A needless refusal, which names the time to give, after 0.7.1 deleted the newest backup, or after a deletion that was cut short.
 
-**Open** for a cluster that never saw those backups, such as a new one after a disaster: the files are those of a sound collection at an earlier time, so no fix is possible.
-`LostNewestTest.aNewClusterDoesNotTakeTheEarlierStateForTheNewest` is expected to fail. `backup verify` names any data that is left.
+A cluster that never saw those backups has [a fix of its own](new-cluster-restores-an-earlier-state.md).

@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.chain.Contents;
 import io.stillframe.archive.chain.Manifests;
@@ -292,13 +293,15 @@ public final class Archive implements AutoCloseable {
 
     /** Refuses the newest state if a later time is known to have been saved here, unless its deletion is on record. */
     public void requireNoneLost(Chain newest, long savedThrough) {
-        if (newest.asOf() < savedThrough
-                && notes().givenUpThrough(newest.backups().getFirst().clusterId()) < savedThrough) {
-            throw ArchiveException.refused("the collection has lost its newest backups, which reached "
-                    + RestorableTimes.describe(savedThrough)
-                    + ", or is an older copy. Check that the right share is mounted, or replace them"
-                    + " from a copy. To restore the newest state that is left, add --as-of " + newest.asOf());
+        if (newest.asOf() < savedThrough) {
+            traces().lossThrough(newest.backups().getFirst().clusterId(), savedThrough).ifPresent(loss -> {
+                throw Traces.refusal(loss, newest.asOf());
+            });
         }
+    }
+
+    public Traces traces() {
+        return new Traces(inventory);
     }
 
     /** Notes that these backups may hold writes which their cluster has lost. Says whether it could. */

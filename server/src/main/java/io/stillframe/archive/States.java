@@ -1,5 +1,6 @@
 package io.stillframe.archive;
 
+import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.Archive.State;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.chain.IncompleteBackups;
@@ -70,12 +71,13 @@ public final class States {
      * @param acceptsIncomplete whether to use backups that may lack keys, or are noted as damaged
      */
     public State toRead(@Nullable Long asOf, @Nullable String clusterId, Span span, boolean acceptsIncomplete) {
-        return state(choose(judge.reaching(asOf, clusterId), asOf, clusterId, Set.of()), span, acceptsIncomplete);
+        ChainChooser.Chosen chosen = choose(judge.reaching(asOf, clusterId), asOf, clusterId, Set.of());
+        return unlessLaterAreLost(asOf, state(chosen, span, acceptsIncomplete));
     }
 
     /** The same for one to whom a failure halfway is dear. It first looks whether the newest files are there. */
     public State toRestore(@Nullable Long asOf, @Nullable String clusterId, Span span, boolean acceptsIncomplete) {
-        return state(chooseWithFiles(asOf, clusterId, span), span, acceptsIncomplete);
+        return unlessLaterAreLost(asOf, state(chooseWithFiles(asOf, clusterId, span), span, acceptsIncomplete));
     }
 
     /** The same states, for one who has only seconds to choose. It looks for the files of small backups alone. */
@@ -120,7 +122,12 @@ public final class States {
 
     /** Where a standby starts: at the newest state that works. It waits for the later ones as it follows. */
     public State toFollow(@Nullable String clusterId, boolean acceptsIncomplete) {
-        Set<String> lacking = new HashSet<>();
+        return toFollow(clusterId, acceptsIncomplete, Set.of());
+    }
+
+    /** The same without these backups, whose damage the caller has met. */
+    public State toFollow(@Nullable String clusterId, boolean acceptsIncomplete, Set<String> damaged) {
+        Set<String> lacking = new HashSet<>(damaged);
         Long asOf = null;
         while (true) {
             try {
@@ -156,6 +163,16 @@ public final class States {
                 .forEach(backup -> probes.submit(() -> Optional.of(backup.id()).filter(_ -> lacksFiles(backup, span))));
         probes.awaitAll();
         return lacking.stream().findFirst();
+    }
+
+    private State unlessLaterAreLost(@Nullable Long asked, State state) {
+        Chain chain = state.chain();
+        if (asked == null) {
+            archive.traces().lossAfter(chain.backups().getFirst().clusterId(), chain.asOf()).ifPresent(loss -> {
+                throw Traces.refusal(loss, chain.asOf());
+            });
+        }
+        return state;
     }
 
     private Optional<Long> fallBack(@Nullable String clusterId, @Nullable Long failed, Set<String> lacking) {

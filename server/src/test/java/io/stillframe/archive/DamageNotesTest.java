@@ -189,6 +189,8 @@ class DamageNotesTest {
         List<Period> offered = archive.view().restorable();
 
         assertThat(offered).hasSize(2);
+        assertThat(archive.verify(null, Runnable::run).gaps())
+                .containsExactly(new Period(offered.getFirst().to(), offered.getLast().from(), History.CLUSTER));
         LongStream.range(90, 210)
                 .forEach(asOf -> assertThat(
                                 offered.stream().anyMatch(period -> period.from() <= asOf && asOf <= period.to()))

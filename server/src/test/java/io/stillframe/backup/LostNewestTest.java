@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import java.util.Map;
 import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -203,15 +204,85 @@ class LostNewestTest extends ClusterFixture {
         assertThatThrownBy(() -> cluster.startReplace(NEWEST, "key/")).hasMessageContaining(REFUSAL);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewClusterDoesNotTakeTheEarlierStateForTheNewest(boolean dataStays) {
+        loseLaterFiles(dataStays);
+        TestCluster other = anotherCluster("b", 3);
+
+        assertThatThrownBy(() -> other.completed(other.startRestore(NEWEST, "")))
+                .hasMessageContainingAll(REFUSAL, "--as-of " + full);
+        other.completed(other.startRestore(full, ""));
+    }
+
     @Test
-    void aNewClusterDoesNotTakeTheEarlierStateForTheNewest() {
+    void norIfAMinuteOfRoundsIsLost() {
+        cluster.call(new ScheduleCalls.CreateSchedule(
+                1, TestCluster.URI, null, "0 0 29 2 *", "0 0 29 2 *", 0, false, true, Pace.USUAL, false));
+        pass(20);
+        earlierFiles = Set.copyOf(destination.files().keySet());
+        for (int second = 0; second < 70; second++) {
+            cluster.write(List.of(key(0)), 3);
+            pass(1);
+        }
+        cluster.nodes.forEach(TestNode::cutPower);
         loseLaterFiles(false);
+        TestCluster other = anotherCluster("b", 3);
+
+        assertThatThrownBy(() -> other.completed(other.startRestore(NEWEST, "")))
+                .hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    void norDoesACommandThatReadsOrVerifiesTheCollection() {
+        loseLaterFiles(false);
+
+        assertThatThrownBy(() -> archive.state(null, null, false)).hasMessageContainingAll(REFUSAL, "--as-of " + full);
+        assertThat(archive.verify(null, Runnable::run).problems()).singleElement().asString().contains(REFUSAL);
+
+        cluster.completed(cluster.startIncremental());
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    @Test
+    void aStandbysHoldShowsThatTheWholeShareHasGoneBack() {
+        Map<String, byte[]> snapshot = Map.copyOf(destination.files());
+        cluster.completed(cluster.startIncremental());
+        TestCluster standby = anotherCluster("b", 1);
+        standby.untilWaitingFor(standby.startStandby(), "next backup");
+        goBackTo(snapshot);
+        pass(70);
+        TestCluster other = anotherCluster("c", 1);
+
+        assertThatThrownBy(() -> other.completed(other.startRestore(NEWEST, "")))
+                .hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    void aNewClusterRestoresWhatADeletionHasLeft() {
+        archive.deletions().delete(Set.of(archive.list().getLast().id()), Long.MAX_VALUE, Runnable::run);
+        TestCluster other = anotherCluster("b", 1);
+
+        assertThat(other.completed(other.startRestore(NEWEST, "")).asOf()).isEqualTo(full);
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    @Test
+    void aNewClusterNoticesAShareThatHasGoneBackWithoutAnyWitness() {
+        Map<String, byte[]> snapshot = Map.copyOf(destination.files());
+        cluster.completed(cluster.startIncremental());
+        goBackTo(snapshot);
         TestCluster other = anotherCluster("b", 3);
 
         Throwable refusal = catchThrowable(() -> other.completed(other.startRestore(NEWEST, "")));
 
         KnownIssue.expectedToFail(
                 "a refusal", () -> assertThat(refusal).as("a refusal").isNotNull());
+    }
+
+    private void goBackTo(Map<String, byte[]> snapshot) {
+        destination.files().clear();
+        destination.files().putAll(snapshot);
     }
 
     /** Only the later files have the keys' third values. The schedule is then dropped or paused. */

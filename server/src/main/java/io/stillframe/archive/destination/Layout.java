@@ -13,6 +13,7 @@ public final class Layout {
     public static final String MANIFESTS = "manifests";
     public static final String DATA = "data";
     public static final String IDENTITY = "identity";
+    public static final String REACHED = IDENTITY + "/reached";
     public static final String LOG = "log";
     public static final String CHECKPOINTS = "checkpoints";
     public static final String DAMAGE = "damage";

@@ -366,6 +366,18 @@ public final class View {
                 .findFirst();
     }
 
+    /** The periods, without their ends, that no backup spans or that a repair has spoilt. Damage makes none. */
+    public List<Period> gaps() {
+        List<BackupSummary> all = contents.backups();
+        List<Period> holes = new ArrayList<>(lostWrites().spoiltAmong(all));
+        holes.addAll(lostMomentsAmong(new RestorableTimes(all)));
+        return new RestorableTimes(all, holes).gaps();
+    }
+
+    private List<Period> lostMomentsAmong(RestorableTimes backups) {
+        return LostMoments.among(backups, backup -> repairWindows.computeIfAbsent(backup, this::repairWindowsIn));
+    }
+
     /** An unfit backup still tells of restores and of the founding, so its moments are cut out and it stays. */
     private RestorableTimes offered() {
         RestorableTimes fit =
@@ -373,7 +385,7 @@ public final class View {
         List<BackupSummary> all = withConfirmedPast(0);
         List<Period> holes = new ArrayList<>(lostWrites().spoiltAmong(fit.all()));
         holes.addAll(new RestorableTimes(all).coveredBeyond(fit));
-        holes.addAll(LostMoments.among(fit, backup -> repairWindows.computeIfAbsent(backup, this::repairWindowsIn)));
+        holes.addAll(lostMomentsAmong(fit));
         return new RestorableTimes(all, holes);
     }
 

@@ -1,5 +1,8 @@
 package io.stillframe.archive.verify;
 
+import io.stillframe.archive.format.Identity;
+import java.util.Optional;
+import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.chain.ChainOutline;
 import io.stillframe.archive.chain.Contents;
 import io.stillframe.archive.chain.IncompleteBackups;
@@ -117,9 +120,15 @@ public final class Verifier {
                         Stream.ofNullable(contents.damagedLog()))
                 .toList();
         View atEnd = beyondTheLog.wholeView();
-        List<BackupSummary> left = atEnd.contents().backups();
-        List<Period> gaps = new RestorableTimes(left, atEnd.lostWrites().spoiltAmong(left)).gaps();
-        return result(backups, atEnd, gaps, unfinished, ofLog);
+        List<String> ofCollection =
+                Stream.concat(ofLog.stream(), lossOfNewest(atEnd).stream()).toList();
+        return result(backups, atEnd, atEnd.gaps(), unfinished, ofCollection);
+    }
+
+    private Optional<String> lossOfNewest(View all) {
+        return Optional.ofNullable(all.snapshot().entry().identity())
+                .map(Identity::cluster)
+                .flatMap(owner -> new Traces(inventory).lossAfter(owner, all.contents().newestAsOf(owner)));
     }
 
     /** Checks the backup, and those that a restore of it would read. */

@@ -1,5 +1,6 @@
 package io.stillframe.backup.continuous;
 
+import io.stillframe.environment.Feature;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.ChainBroken;
@@ -157,10 +158,16 @@ final class RoundExport {
         RandomGenerator random = new SplittableRandom(term.random().nextLong());
         List<Portion> portions = times.portions(Selection.changes(from, asOf));
         BackupSpec spec = specOf(id, configuration);
+        boolean leavesTrace = term.cluster().has(Feature.REACH_NOTES);
         return mark(random)
                 .thenCompose(_ -> changed)
                 .thenCompose(spans -> export(portions, withAnchor(spans), spec.restoresRunning()))
-                .thenCompose(_ -> collection.run(archive -> archive.publishInChain(spec, List.of(), pieces, random)))
+                .thenCompose(_ -> collection.run(archive -> {
+                    archive.publishInChain(spec, List.of(), pieces, random);
+                    if (leavesTrace) {
+                        archive.traces().noteListed(spec);
+                    }
+                }))
                 .exceptionallyCompose(failure -> {
                     if (!(Futures.unwrap(failure) instanceof ChainBroken)) {
                         return CompletableFuture.failedFuture(failure);

@@ -1,5 +1,6 @@
 package io.stillframe.backup.jobs.save;
 
+import io.stillframe.environment.Feature;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.chain.Cover;
 import io.stillframe.archive.destination.ArchiveException;
@@ -387,12 +388,16 @@ public record BackupProcedure(
         List<Piece> unlisted = Output.piecesOf(store.checkpointRows(job.id()).values());
         SplittableRandom random = new SplittableRandom(term.random().nextLong());
         Location location = expectedAt(job);
+        boolean leavesTrace = term.cluster().has(Feature.REACH_NOTES);
         return term.archives().call(location, archive -> {
             if (DestinationCheck.wasDeleted(archive, location, job.name())) {
                 return Optional.of(DELETED);
             }
             try {
                 archive.publishInChain(spec, lists, unlisted, random);
+                if (leavesTrace) {
+                    archive.traces().noteListed(spec);
+                }
                 return Optional.empty();
             } catch (BackupRejected rejection) {
                 // Files also look missing if the whole destination has just vanished, and that may pass.
