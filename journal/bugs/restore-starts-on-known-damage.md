@@ -16,4 +16,4 @@
 
 **Cost.** One listing and one catalog for each of those backups, side by side, before a restore starts. Backups of over 100,000 files are left out.
 
-**Tests.** `DamageNotesTest` and `StandbyTest.aLoadThatMeetsDamageNamesATimeThatWorks`.
+**Tests.** `DamageNotesTest` and `StandbyTest.aRestoreThatMeetsDamageNamesATimeThatWorks`.

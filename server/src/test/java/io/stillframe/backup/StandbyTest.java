@@ -220,32 +220,84 @@ class StandbyTest extends ClusterFixture {
     void aFirstLoadThatMeetsDamageGoesAsFarAsTheSoundBackups() {
         JobInfo sound = changeAndBackUp(0);
         History.flipABitOf(destination, changeAndBackUp(1).id());
+        changeAndBackUp(2);
         TestCluster other = anotherCluster("c", 1);
 
         JobInfo first =
                 other.until(other.startStandby(), shown -> shown.error() != null || shown.asOf() == sound.asOf());
 
-        KnownIssue.expectedToFail("damaged", () -> assertThat(first.error()).isNull());
+        assertThat(first.error()).isNull();
+        other.until(Admin.GetStatus::new, status -> status.warnings().toString().contains("damaged"));
+        other.completed(other.call(new JobCalls.PromoteJob(first.job(), true)));
+        assertThat(other.contents()).isEqualTo(cluster.acknowledged.contentsAt(sound.asOf()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFirstLoadThatMeetsDamageLateKeepsNoRowOfTheLaterBackups(boolean coordinatorDies) {
+        JobInfo sound = changeAndBackUp(0);
+        cluster.write(List.of(key(KEYS - 1)), 33);
+        History.flipABitOf(
+                destination, cluster.completed(cluster.startIncremental()).id());
+        cluster.load(KEYS / 2, 30_000);
+        cluster.write(List.of(Key.of("a later key")), 5);
+        cluster.completed(cluster.startIncremental());
+        TestCluster other = anotherCluster("c", 3);
+        other.set("range.max-size", "1MiB");
+
+        JobInfo first =
+                other.until(other.startStandby(), shown -> shown.error() != null || shown.asOf() == sound.asOf());
+        if (coordinatorDies) {
+            TestNode coordinator = other.coordinator();
+            coordinator.cutPower();
+            coordinator.start();
+        }
+
+        assertThat(first.error()).isNull();
+        assertThat(first.versions()).as("the rows of the first try").isPositive();
+        other.until(Admin.GetStatus::new, status -> status.warnings().toString().contains("damaged"));
+        other.completed(other.call(new JobCalls.PromoteJob(first.job(), true)));
+        assertThat(other.contents()).isEqualTo(cluster.acknowledged.contentsAt(sound.asOf()));
+    }
+
+    @Test
+    void aFirstLoadFailsAndLeavesNoKeysIfNoBackupIsSound() {
+        History.flipABitOf(destination, full.id());
+        TestCluster other = anotherCluster("c", 1);
+
+        assertThat(other.ended(other.startStandby()).error()).contains("damaged");
+        assertThat(other.contents()).isEmpty();
     }
 
     static IntStream seeds() {
         return IntStream.rangeClosed(1, 4);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aLoadThatMeetsDamageNamesATimeThatWorks(boolean follows) {
+    @Test
+    void aRestoreThatMeetsDamageNamesATimeThatWorks() {
         JobInfo sound = changeAndBackUp(0);
         History.flipABitOf(destination, changeAndBackUp(1).id());
         changeAndBackUp(2);
         TestCluster other = anotherCluster("c", 1);
 
-        JobInfo failed = other.ended(follows ? other.startStandby() : other.startRestore(JobCalls.NEWEST, ""));
+        JobInfo failed = other.ended(other.startRestore(JobCalls.NEWEST, ""));
 
         assertThat(failed.error()).contains("damaged", "--as-of " + sound.asOf(), "backup verify");
         archive.verify(null, Runnable::run);
-        JobInfo again = follows ? other.startStandby() : other.startRestore(sound.asOf(), "");
-        other.completed(follows ? other.call(new JobCalls.PromoteJob(again.job(), true)) : again);
+        other.completed(other.startRestore(sound.asOf(), ""));
+        assertThat(other.contents()).isEqualTo(cluster.acknowledged.contentsAt(sound.asOf()));
+    }
+
+    @Test
+    void aNewStandbyStartsBeforeDamageThatVerifyingHasNoted() {
+        JobInfo sound = changeAndBackUp(0);
+        History.flipABitOf(destination, changeAndBackUp(1).id());
+        changeAndBackUp(2);
+        archive.verify(null, Runnable::run);
+        TestCluster other = anotherCluster("c", 1);
+
+        other.completed(other.call(new JobCalls.PromoteJob(other.startStandby().job(), true)));
+
         assertThat(other.contents()).isEqualTo(cluster.acknowledged.contentsAt(sound.asOf()));
     }
 

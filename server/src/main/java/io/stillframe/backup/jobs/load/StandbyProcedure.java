@@ -16,11 +16,13 @@ final class StandbyProcedure implements Procedure {
     private final Standby standby;
     private final FencedLoad load;
     private final FillProcedure fills;
+    private final FirstLoad firstLoad;
 
     StandbyProcedure(Term term, JobStore store, Standby standby, FencedLoad load, FillProcedure fills) {
         this.standby = standby;
         this.load = load;
         this.fills = fills;
+        this.firstLoad = new FirstLoad(term, load, fills);
         term.leader()
                 .addWarnings(() -> store.unfinished().stream()
                         .filter(job -> job.phase() == Phase.FOLLOWING)
@@ -31,7 +33,7 @@ final class StandbyProcedure implements Procedure {
     @Override
     public CompletableFuture<Job> step(Job job, PhaseRun run) {
         return switch (job.phase()) {
-            case WORKING -> fills.fill(job, run).thenApply(_ -> job.in(Phase.FOLLOWING));
+            case WORKING -> firstLoad.step(job, run);
             case FOLLOWING ->
                 standby.step(job, run)
                         .thenCompose(next ->

@@ -70,6 +70,12 @@ public record RestorePlan(
                 source, asOf, closure, expectedBytes, baseline, OptionalLong.of(timestamp), following, rejoin);
     }
 
+    /** For a standby's first load, which starts again with other backups of the same cluster. */
+    public RestorePlan loading(List<String> chain, long time, boolean mayLackKeys) {
+        Source other = new Source(chain, source.cluster(), source.collectionId(), mayLackKeys, source.isSuccessor());
+        return new RestorePlan(other, time, closure, expectedBytes, baseline, visibleAt, following, rejoin);
+    }
+
     public RestorePlan caughtUpTo(long reached) {
         return new RestorePlan(
                 source, reached, closure, expectedBytes, baseline, visibleAt, following.caughtUp(), rejoin);
