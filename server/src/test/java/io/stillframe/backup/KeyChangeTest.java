@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import io.stillframe.backup.api.ScheduleCalls.ChangeKey;
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -103,6 +104,24 @@ class KeyChangeTest {
             assertThat(jobs()).noneMatch(job -> job.state() == JobState.FAILED);
             assertThat(jobs()).filteredOn(job -> job.kind() == JobKind.FULL).hasSize(1);
         }
+    }
+
+    @Test
+    void statusNamesAChangeOfKeyAlsoUnderTheNextLeader() {
+        TestCluster three = new TestCluster(simulator, "b", 3, destination);
+        three.call(new CreateSchedule(1, URI, oldKey, NEVER, "*/10 * * * * *", 0, false, false, Pace.USUAL, false));
+        pass(20);
+        assertThat(three.status().warnings()).isEmpty();
+
+        three.call(new ChangeKey(URI, oldKey, newKey));
+        pass(5);
+        TestNode leader = three.coordinator();
+        leader.cutPower();
+        leader.start();
+        pass(30);
+
+        assertThat(three.status().warnings())
+                .anyMatch(warning -> warning.contains("from " + key(oldKey).id() + " to " + key(newKey).id()));
     }
 
     @Test

@@ -123,6 +123,7 @@ final class ScheduleView {
             warnings.add(schedule + " missed a backup: " + schedule.missed());
         }
         surveys.warning(schedule).ifPresent(warnings::add);
+        surveys.keyChange(schedule).ifPresent(warnings::add);
         borrowed.warning(schedule).ifPresent(warnings::add);
         warnings.addAll(continuous.warnings(schedule));
         warnings.addAll(merging.warnings(schedule));

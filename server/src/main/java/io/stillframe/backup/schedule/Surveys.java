@@ -61,6 +61,7 @@ final class Surveys {
     private final HeldHistory held;
     private final ContinuousSchedules continuous;
     private final BorrowedFulls borrowed;
+    private final SeenKeys seenKeys;
     private final Set<Long> running = new HashSet<>();
     private final Set<Long> withLoss = new HashSet<>();
     private final Set<Long> checkedForLostWrites = new HashSet<>();
@@ -85,6 +86,7 @@ final class Surveys {
         this.store = store;
         this.held = held;
         this.continuous = continuous;
+        this.seenKeys = new SeenKeys(term, store);
     }
 
     /** One at a time for each schedule, so that a hung destination takes one worker and holds up no other. */
@@ -106,7 +108,10 @@ final class Surveys {
                     .call(
                             schedule.location().withKeyFile(null),
                             archive -> Optional.ofNullable(archive.ownership().keyId()))
-                    .thenAccept(found -> found.ifPresent(keyId -> keyIds.put(id, keyId)));
+                    .thenAccept(found -> found.ifPresent(keyId -> {
+                        keyIds.put(id, keyId);
+                        seenKeys.note(id, keyId);
+                    }));
         }
         String clusterId = term.cluster().clusterId();
         long oldest = coordinator.ledger().breaks().firstUsable(term.leader().gcThreshold());
@@ -186,6 +191,10 @@ final class Surveys {
     @Nullable
     String keyId(Schedule schedule) {
         return keyIds.get(schedule.id());
+    }
+
+    Optional<String> keyChange(Schedule schedule) {
+        return seenKeys.warning(schedule);
     }
 
     /** Names a period that the schedule should have saved, and no longer can. */
