@@ -1,5 +1,7 @@
 package io.stillframe.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.DirectoryIteratorException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -16,9 +18,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A drill's folder is locked while it runs, so that the next drill knows those that a power cut has left. */
+/** A drill's folder is locked while it runs, so that a drill, node or worker that starts knows those that a power cut has left. */
 final class DrillFolder {
     private static final String LOCK_FILE = "drill.lock";
+
+    private static final Path THIS_PROCESS = Path.of("/proc/self");
 
     /** A channel that is collected loses its lock. */
     private static final List<FileChannel> HELD = new ArrayList<>();
@@ -31,19 +35,30 @@ final class DrillFolder {
         HELD.add(FileChannel.open(draft, CREATE_NEW, WRITE));
         HELD.getLast().lock();
         Files.move(draft, folder.resolve(LOCK_FILE));
-        try (DirectoryStream<Path> others =
-                Files.newDirectoryStream(folder.resolve(".."), TrialProcess.FOLDER_PREFIX + "*")) {
+        deleteAbandoned(folder.resolve(".."), folder.getFileName());
+    }
+
+    /** For a node or a worker that starts, since the next drill there may be far off, or never come. It does not wait. */
+    static void sweep(Path scratch) {
+        Thread.ofPlatform().daemon().name("drill-sweep").start(() -> deleteAbandoned(scratch, null));
+    }
+
+    /** Closing any channel to its own lock file would cost this process its lock. */
+    private static void deleteAbandoned(Path scratch, @Nullable Path ownName) {
+        try (DirectoryStream<Path> others = Files.newDirectoryStream(scratch, TrialProcess.FOLDER_PREFIX + "*")) {
             for (Path other : others) {
-                if (!other.getFileName().equals(folder.getFileName())) {
-                    deleteIfAbandoned(other, folder);
+                if (!other.getFileName().equals(ownName)) {
+                    deleteIfAbandoned(other);
                 }
             }
+        } catch (IOException | DirectoryIteratorException _) {
+            // No drill can have run there as this user.
         }
     }
 
-    private static void deleteIfAbandoned(Path other, Path own) {
+    private static void deleteIfAbandoned(Path other) {
         try (FileChannel lock = FileChannel.open(other.resolve(LOCK_FILE), WRITE, NOFOLLOW_LINKS)) {
-            if (Files.getOwner(other, NOFOLLOW_LINKS).equals(Files.getOwner(own)) && lock.tryLock() != null) {
+            if (Files.getOwner(other, NOFOLLOW_LINKS).equals(Files.getOwner(THIS_PROCESS)) && lock.tryLock() != null) {
                 try (Stream<Path> paths = Files.walk(other)) {
                     for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
                         Files.deleteIfExists(path);

@@ -104,6 +104,7 @@ final class NodeStartCommand extends Action {
             throw badUsage("--single-node and --join exclude each other.");
         }
         System.setErr(LogOutput.inFrontOf(System.err));
+        DrillFolder.sweep(Path.of(System.getProperty("java.io.tmpdir")));
         Path absoluteDir = dir.toAbsolutePath();
         NodeProcess node = NodeProcess.start(new NodeOptions(
                 absoluteDir,

@@ -41,6 +41,7 @@ final class WorkerCommand extends BackupCommands.OnCollection {
 
     @Override
     void run(Archive given) throws InterruptedException {
+        DrillFolder.sweep(scratch);
         given.ownership().requirePresentKey();
         RandomGenerator random = new SecureRandom();
         String name = "%d-%08x".formatted(ProcessHandle.current().pid(), random.nextInt());
