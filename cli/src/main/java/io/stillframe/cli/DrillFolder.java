@@ -1,7 +1,5 @@
 package io.stillframe.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.DirectoryIteratorException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,6 +8,7 @@ import io.stillframe.backup.drill.TrialProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A drill's folder is locked while it runs, so that a drill, node or worker that starts knows those that a power cut has left. */
 final class DrillFolder {

@@ -28,7 +28,14 @@ class DrillFolderTest {
             lock.lock();
             Launcher cli = new Launcher(dir, Map.of("TMPDIR", scratch.toString()));
             try {
-                cli.json("local", "start", "--dir=cluster", "--nodes=1", "--heap=512m", "--base-port", ProcessCluster.freePort());
+                cli.json(
+                        "local",
+                        "start",
+                        "--dir=cluster",
+                        "--nodes=1",
+                        "--heap=512m",
+                        "--base-port",
+                        ProcessCluster.freePort());
 
                 Launcher.eventually("the folder has gone", () -> Files.notExists(left));
             } finally {

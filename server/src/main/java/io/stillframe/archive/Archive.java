@@ -1,6 +1,5 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.chain.Contents;
 import io.stillframe.archive.chain.Manifests;
@@ -38,6 +37,7 @@ import io.stillframe.archive.inventory.DamageNotes;
 import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.inventory.LogFromManifests;
 import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.log.CollectionLog;
 import io.stillframe.archive.prune.Eraser;
@@ -294,9 +294,10 @@ public final class Archive implements AutoCloseable {
     /** Refuses the newest state if a later time is known to have been saved here, unless its deletion is on record. */
     public void requireNoneLost(Chain newest, long savedThrough) {
         if (newest.asOf() < savedThrough) {
-            traces().lossThrough(newest.backups().getFirst().clusterId(), savedThrough).ifPresent(loss -> {
-                throw Traces.refusal(loss, newest.asOf());
-            });
+            traces().lossThrough(newest.backups().getFirst().clusterId(), savedThrough)
+                    .ifPresent(loss -> {
+                        throw Traces.refusal(loss, newest.asOf());
+                    });
         }
     }
 

@@ -1,8 +1,5 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.format.Manifest;
-import java.util.stream.LongStream;
-import io.stillframe.history.Branches;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.chain.ChainOutline;
 import io.stillframe.archive.chain.Contents;
@@ -13,6 +10,7 @@ import io.stillframe.archive.format.Configuration;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
+import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.RoundId;
 import io.stillframe.archive.format.RunningRestore;
 import io.stillframe.archive.format.VersionSource;
@@ -30,11 +28,13 @@ import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.read.LiveKeys;
 import io.stillframe.archive.read.ReadAheadShares;
 import io.stillframe.archive.read.SharedReads;
+import io.stillframe.history.Branches;
 import io.stillframe.protocol.Span;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.stillframe.archive;
 
-import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.Archive.State;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.chain.IncompleteBackups;
@@ -22,6 +21,7 @@ import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.inventory.Purpose;
 import io.stillframe.archive.inventory.Scope;
 import io.stillframe.archive.inventory.Standing;
+import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.inventory.View;
 import io.stillframe.archive.prune.FileCheck;
 import io.stillframe.archive.verify.SectionCheck;
@@ -168,9 +168,11 @@ public final class States {
     private State unlessLaterAreLost(@Nullable Long asked, State state) {
         Chain chain = state.chain();
         if (asked == null) {
-            archive.traces().lossAfter(chain.backups().getFirst().clusterId(), chain.asOf()).ifPresent(loss -> {
-                throw Traces.refusal(loss, chain.asOf());
-            });
+            archive.traces()
+                    .lossAfter(chain.backups().getFirst().clusterId(), chain.asOf())
+                    .ifPresent(loss -> {
+                        throw Traces.refusal(loss, chain.asOf());
+                    });
         }
         return state;
     }

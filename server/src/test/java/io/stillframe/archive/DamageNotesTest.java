@@ -190,7 +190,8 @@ class DamageNotesTest {
 
         assertThat(offered).hasSize(2);
         assertThat(archive.verify(null, Runnable::run).gaps())
-                .containsExactly(new Period(offered.getFirst().to(), offered.getLast().from(), History.CLUSTER));
+                .containsExactly(
+                        new Period(offered.getFirst().to(), offered.getLast().from(), History.CLUSTER));
         LongStream.range(90, 210)
                 .forEach(asOf -> assertThat(
                                 offered.stream().anyMatch(period -> period.from() <= asOf && asOf <= period.to()))

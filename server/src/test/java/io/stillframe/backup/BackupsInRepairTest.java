@@ -1,6 +1,5 @@
 package io.stillframe.backup;
 
-import java.time.Duration;
 import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.meta.Admin;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.Version;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

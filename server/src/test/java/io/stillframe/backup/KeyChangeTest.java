@@ -1,6 +1,5 @@
 package io.stillframe.backup;
 
-import io.stillframe.backup.api.ScheduleCalls.ChangeKey;
 import static io.stillframe.backup.TestCluster.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import io.stillframe.backup.api.JobKind;
 import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.Pace;
 import io.stillframe.backup.api.ScheduleCalls;
+import io.stillframe.backup.api.ScheduleCalls.ChangeKey;
 import io.stillframe.backup.api.ScheduleCalls.CreateSchedule;
 import io.stillframe.protocol.Key;
 import io.stillframe.sim.Simulator;
@@ -121,7 +121,8 @@ class KeyChangeTest {
         pass(30);
 
         assertThat(three.status().warnings())
-                .anyMatch(warning -> warning.contains("from " + key(oldKey).id() + " to " + key(newKey).id()));
+                .anyMatch(warning -> warning.contains(
+                        "from " + key(oldKey).id() + " to " + key(newKey).id()));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.stillframe.backup;
 
-import java.util.Map;
 import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import io.stillframe.backup.api.ScheduleCalls;
 import io.stillframe.protocol.Key;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -238,7 +238,10 @@ class LostNewestTest extends ClusterFixture {
         loseLaterFiles(false);
 
         assertThatThrownBy(() -> archive.state(null, null, false)).hasMessageContainingAll(REFUSAL, "--as-of " + full);
-        assertThat(archive.verify(null, Runnable::run).problems()).singleElement().asString().contains(REFUSAL);
+        assertThat(archive.verify(null, Runnable::run).problems())
+                .singleElement()
+                .asString()
+                .contains(REFUSAL);
 
         cluster.completed(cluster.startIncremental());
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();

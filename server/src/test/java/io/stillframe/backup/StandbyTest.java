@@ -4,7 +4,6 @@ import static io.stillframe.backup.TestCluster.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.archive.History;
 import io.stillframe.archive.MixedCollections;
 import io.stillframe.archive.destination.Layout;

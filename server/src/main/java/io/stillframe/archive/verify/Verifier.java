@@ -1,8 +1,5 @@
 package io.stillframe.archive.verify;
 
-import io.stillframe.archive.format.Identity;
-import java.util.Optional;
-import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.chain.ChainOutline;
 import io.stillframe.archive.chain.Contents;
 import io.stillframe.archive.chain.IncompleteBackups;
@@ -14,6 +11,7 @@ import io.stillframe.archive.format.Backup;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.archive.format.DataFiles;
 import io.stillframe.archive.format.Fingerprint;
+import io.stillframe.archive.format.Identity;
 import io.stillframe.archive.format.Keyring;
 import io.stillframe.archive.format.Manifest;
 import io.stillframe.archive.format.Parallel;
@@ -28,6 +26,7 @@ import io.stillframe.archive.inventory.Inventory;
 import io.stillframe.archive.inventory.LoanRules;
 import io.stillframe.archive.inventory.Purpose;
 import io.stillframe.archive.inventory.Scope;
+import io.stillframe.archive.inventory.Traces;
 import io.stillframe.archive.inventory.View;
 import io.stillframe.protocol.Span;
 import java.util.ArrayList;
@@ -39,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -128,7 +128,8 @@ public final class Verifier {
     private Optional<String> lossOfNewest(View all) {
         return Optional.ofNullable(all.snapshot().entry().identity())
                 .map(Identity::cluster)
-                .flatMap(owner -> new Traces(inventory).lossAfter(owner, all.contents().newestAsOf(owner)));
+                .flatMap(owner ->
+                        new Traces(inventory).lossAfter(owner, all.contents().newestAsOf(owner)));
     }
 
     /** Checks the backup, and those that a restore of it would read. */

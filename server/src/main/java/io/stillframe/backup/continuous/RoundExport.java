@@ -1,6 +1,5 @@
 package io.stillframe.backup.continuous;
 
-import io.stillframe.environment.Feature;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.archive.ChainBroken;
@@ -20,6 +19,7 @@ import io.stillframe.backup.work.OpenCollection;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.RoundNumbers;
 import io.stillframe.backup.work.Work;
+import io.stillframe.environment.Feature;
 import io.stillframe.mvcc.Cursor;
 import io.stillframe.mvcc.Selection;
 import io.stillframe.protocol.ErrorCode;

@@ -1,7 +1,7 @@
 package io.stillframe.backup.schedule;
 
-import io.stillframe.environment.Feature;
 import io.stillframe.backup.jobs.state.Term;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Changes;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.Timestamps;
@@ -29,12 +29,15 @@ final class SeenKeys {
     /** It also forgets the schedules that have been dropped. */
     void note(long schedule, String keyId) {
         Seen last = rows.get(Term.rowKey(schedule));
-        if ((last != null && last.keyId().equals(keyId)) || !term.cluster().has(Feature.SEEN_KEYS) || term.leader().ended().isDone()) {
+        if ((last != null && last.keyId().equals(keyId))
+                || !term.cluster().has(Feature.SEEN_KEYS)
+                || term.leader().ended().isDone()) {
             return;
         }
         Changes changes = term.leader().changes();
         rows.rows().keySet().stream()
-                .filter(key -> store.all().stream().noneMatch(each -> Term.rowKey(each.id()).equals(key)))
+                .filter(key -> store.all().stream()
+                        .noneMatch(each -> Term.rowKey(each.id()).equals(key)))
                 .toList()
                 .forEach(key -> changes.delete(rows, key));
         changes.put(rows, Term.rowKey(schedule), new Seen(keyId, term.time(), last == null ? null : last.keyId()))
@@ -47,6 +50,9 @@ final class SeenKeys {
                 .map(seen ->
                         "%s found at %s that its collection's key has changed from %s to %s. Later backups need the new key, so make sure that you have it"
                                 .formatted(
-                                        schedule, Timestamps.toInstant(seen.since()), seen.formerKeyId(), seen.keyId()));
+                                        schedule,
+                                        Timestamps.toInstant(seen.since()),
+                                        seen.formerKeyId(),
+                                        seen.keyId()));
     }
 }

@@ -1,6 +1,5 @@
 package io.stillframe.backup.jobs.load;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.stillframe.archive.Archive;
@@ -23,6 +22,7 @@ import io.stillframe.runtime.Futures;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,13 +65,14 @@ record FirstLoad(Term term, FencedLoad load, FillProcedure fills) {
                         job.expectedCollection(),
                         archive -> archive.states().toFollow(source, job.order().acceptsIncomplete(), suspects))
                 .thenApply(state -> startingAgain(job, state, warier.get(), failure))
-                .exceptionallyCompose(refusal -> CompletableFuture.failedFuture(
-                        Trouble.of(refusal).fatal() ? failure : refusal));
+                .exceptionallyCompose(refusal ->
+                        CompletableFuture.failedFuture(Trouble.of(refusal).fatal() ? failure : refusal));
     }
 
     private static Job startingAgain(Job job, Archive.State state, Following following, Throwable failure) {
         LOG.warn("Job {} loads its keys from other backups: {}", job.id(), Futures.messageOf(failure));
-        Round round = new Round(Way.COMPARISON, state.chain().ids(), state.chain().asOf(), false);
+        Round round =
+                new Round(Way.COMPARISON, state.chain().ids(), state.chain().asOf(), false);
         return job.with(job.restore()
                 .loading(round.chain(), round.asOf(), state.mayLackKeys())
                 .with(following.beginning(round)));

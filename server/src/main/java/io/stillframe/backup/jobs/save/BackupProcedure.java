@@ -1,6 +1,5 @@
 package io.stillframe.backup.jobs.save;
 
-import io.stillframe.environment.Feature;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.chain.Cover;
 import io.stillframe.archive.destination.ArchiveException;
@@ -36,6 +35,7 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Output;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.backup.work.Work;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Founding;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
