@@ -7,6 +7,7 @@ import io.stillframe.backup.jobs.JobsInRepair;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
+import io.stillframe.protocol.Timestamps;
 import io.stillframe.range.RepairPort.Founded;
 import io.stillframe.range.RepairPort.Trace;
 import java.util.Comparator;
@@ -111,6 +112,31 @@ record Rebuild(
                         outcome.historyFrom(),
                         Source.of(outcome.fromSurvivor(), outcome.fromBackup()),
                         node));
+    }
+
+    /** One note for all spans whose history is not whole, since a report's table does not show that. */
+    static List<String> gapsIn(List<Rebuild> rows) {
+        List<Rebuild> gapped = rows.stream()
+                .filter(row ->
+                        0 < row.outcome.keptThrough() && row.outcome.keptThrough() + 1 < row.outcome.historyFrom())
+                .toList();
+        if (gapped.isEmpty()) {
+            return List.of();
+        }
+        return List.of(
+                "No incrementals join the survivors of %d spans to the newest full. Some times between %s and %s cannot be read there."
+                        .formatted(
+                                gapped.stream()
+                                        .mapToInt(row -> row.ranges.size())
+                                        .sum(),
+                                Timestamps.format(gapped.stream()
+                                        .mapToLong(row -> row.outcome.keptThrough())
+                                        .min()
+                                        .orElseThrow()),
+                                Timestamps.format(gapped.stream()
+                                        .mapToLong(row -> row.outcome.historyFrom())
+                                        .max()
+                                        .orElseThrow())));
     }
 
     static List<RepairedSpan> report(List<Rebuild> rows) {

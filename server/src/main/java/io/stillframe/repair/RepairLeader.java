@@ -196,6 +196,7 @@ final class RepairLeader {
                     .map(row -> row.namingRestores(schedules.jobs()))
                     .toList();
             List<String> notes = new ArrayList<>(supply.notes());
+            notes.addAll(Rebuild.gapsIn(rows));
             rows.stream()
                     .flatMap(row -> schedules.jobs().spoiltBy(row.outcome().exactThrough(), row.historyFrom()).stream())
                     .map(Job::id)
@@ -376,6 +377,7 @@ final class RepairLeader {
                     "The lost nodes may have kept a time of their own, so the end of the windows is unknown."
                             + " Count every later write from before the repair as inside. Resume feeds by cursor, or scan again.");
         }
+        notes.addAll(Rebuild.gapsIn(rows));
         notes.addAll(refoundings.notes(lost));
         return notes;
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stillframe.backup.api.JobInfo;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
+import io.stillframe.backup.api.RepairCalls.RepairReport;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.backup.api.RepairCalls.Source;
 import io.stillframe.protocol.ErrorCode;
@@ -73,7 +74,9 @@ class GapInRepairTest extends RepairFixture {
         destroy(5, 6);
         node(7).start();
         pass(5);
-        RepairedSpan span = spanOfFirstKey(repair(new RepairRanges(lost, URI, null, false, false, true, false)));
+        RepairReport report = repair(new RepairRanges(lost, URI, null, false, false, true, false));
+        assertThat(report.notes()).anyMatch(note -> note.contains("cannot be read there"));
+        RepairedSpan span = spanOfFirstKey(report);
         assertThat(span.source()).isEqualTo(Source.BOTH);
         return span;
     }

@@ -14,9 +14,9 @@ import io.stillframe.range.state.Unloaded;
 import io.stillframe.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SortedMap;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -51,11 +51,11 @@ record Comparison(
                     ? base.keys().end()
                     : resume.afterTimestamp() > 0 ? resume.key().next() : resume.key();
             Span keys = new Span(from.key(), end);
-            SortedMap<Key, Version> saved = byKey(base.rows(), keys);
-            SortedMap<Key, Version> stored = byKey(page.versions(), keys);
-            SortedSet<Key> all = new TreeSet<>(saved.keySet());
+            Map<Key, Version> saved = byKey(base.rows(), keys);
+            Map<Key, Version> stored = byKey(page.versions(), keys);
+            NavigableSet<Key> all = new TreeSet<>(saved.keySet());
             all.addAll(stored.keySet());
-            logged.tailMap(from.key()).keySet().stream()
+            logged.tailMap(from.key(), true).keySet().stream()
                     .takeWhile(keys::contains)
                     .forEach(all::add);
 
@@ -99,8 +99,8 @@ record Comparison(
         return version.seenAt(asOf).isLive();
     }
 
-    private static SortedMap<Key, Version> byKey(List<Version> versions, Span keys) {
-        SortedMap<Key, Version> rows = new TreeMap<>();
+    private static Map<Key, Version> byKey(List<Version> versions, Span keys) {
+        Map<Key, Version> rows = new TreeMap<>();
         versions.stream().filter(row -> keys.contains(row.key())).forEach(row -> rows.put(row.key(), row));
         return rows;
     }
