@@ -17,6 +17,7 @@ A pass that finds something to delete stops, and its permit is committed as a ro
 The worker asks it after reading the log. To end one, the loop withdraws it. Only if an entry is in doubt does it take that number in the log, with an entry that changes nothing.
 The next leader finds the row, waits out the lease, and does the same. So a command waits for the store only while a deletion is really under way.
 After an hour without an answer the doubt is dropped, or a bucket that is gone would fail every later command.
+Until the upgrade to 0.8.1 is final there is no row. A former leader's permit then still runs out, but its successor does not wait for that.
 
 ## A new hold
 
@@ -35,4 +36,4 @@ must choose once more. If it may not, it refuses. Last it checks that the log st
 | **A notice for as long as deletes are unanswered** | Chosen |
 
 The eraser posts the notice, checks the bar again, and sends each delete once, since a repeat would leave the first try behind. If it dies or gets no answer, the notice stays until the source
-has none of those backups. Should the copy want one of them before that, it names the file to remove. Copiers of 0.8.0 neither post nor read notices.
+has none of those backups. Should the copy want one of them before that, it names the file to remove. Earlier releases neither post nor read notices. Real nodes of 0.7.1 and 0.8.0 pruned, respected a hold and verified beside them, and after entries that only fence or unlist.

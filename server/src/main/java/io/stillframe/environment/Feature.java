@@ -52,6 +52,9 @@ public enum Feature {
     TRANSACTION_PRINTS(
             Release.V0_8_1, "knowing a Redis transaction again at another node, long after its reply was lost"),
 
+    /** A metadata leader of 0.8.0 would not wait for it. */
+    DELETION_PERMITS(Release.V0_8_1, "telling the next leader of a pruning that is under way"),
+
     /** A metadata leader of 0.8.0 would leave the nodes with an outdated one. */
     CLUSTER_ROLES(Release.V0_8_1, "telling every node the cluster's role"),
 

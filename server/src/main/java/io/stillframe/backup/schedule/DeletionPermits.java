@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.StillframeException;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A permit is in force only while its schedule's row asks for the same retention, and for a few seconds after each commit of a
- *       row of its own. So the next leader knows of it, and how long it may last.
+ *       row of its own. So the next leader knows of it, and how long it may last. Until the upgrade is final there is no row.
  *   <li>An entry that it may have sent is shut out by taking that number in the collection's log.
  * </ul>
  */
@@ -47,6 +48,7 @@ final class DeletionPermits {
         /** Null for a former leader's. */
         private final @Nullable DeletionPermit permit;
 
+        private boolean granted;
         private CompletableFuture<?> underWay = CompletableFuture.allOf();
         private long dueNanos = nowNanos();
         private @Nullable Long doubtedSinceNanos;
@@ -144,7 +146,7 @@ final class DeletionPermits {
         }
         boolean isDue = each.underWay.isDone() && nowNanos() - each.dueNanos >= 0;
         if (permit != null && !permit.isWithdrawn()) {
-            if (isDue && rows.get(each.key) != null) {
+            if (isDue && each.granted) {
                 each.underWay = renew(each, permit);
             }
         } else if (permit != null && !permit.isInDoubt()) {
@@ -165,11 +167,19 @@ final class DeletionPermits {
     private CompletableFuture<Void> renew(Open each, DeletionPermit permit) {
         long askedNanos = nowNanos();
         each.dueNanos = askedNanos + RENEW_EVERY.toNanos();
-        return term.leader()
-                .changes()
-                .put(rows, each.key, each.row)
-                .commit()
-                .thenRun(() -> permit.extendTo(askedNanos + LEASE.toNanos()));
+        each.granted = true;
+        Runnable extension = () -> permit.extendTo(askedNanos + LEASE.toNanos());
+        if (term.cluster().has(Feature.DELETION_PERMITS)) {
+            return term.leader()
+                    .changes()
+                    .put(rows, each.key, each.row)
+                    .commit()
+                    .thenRun(extension);
+        }
+        if (term.leader().isLeading()) {
+            extension.run();
+        }
+        return CompletableFuture.allOf();
     }
 
     private void close(Open each) {
