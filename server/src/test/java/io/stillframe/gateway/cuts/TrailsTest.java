@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.flow.MemoryBudget;
 import io.stillframe.gateway.cuts.Topic.Kind;
 import io.stillframe.protocol.Key;
-import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,13 +32,12 @@ class TrailsTest {
         pass(Duration.ofSeconds(2));
 
         assertThat((liveBytes() - beforeBytes) / idle.size()).isLessThan(3 << 10);
-        Reference.reachabilityFence(idle);
     }
 
     @Test
     void noFloodMakesItForgetAWriteOrPassItsBudget() {
         for (int second = 0; second < 60; second++) {
-            multi(second * 20_000, 20_000).close(false);
+            multi(second * 20_000L, 20_000).close(false);
             pass(Duration.ofSeconds(1));
         }
 
