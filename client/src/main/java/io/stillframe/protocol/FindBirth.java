@@ -2,6 +2,6 @@ package io.stillframe.protocol;
 
 /** Asks any node when its cluster's present history began. Since 0.8.1. */
 public record FindBirth() implements Call<FindBirth.Reply> {
-    /** @param at when it last opened with another cluster's keys, or 0 */
+    /** When it last opened with another cluster's keys, or 0. */
     public record Reply(@Timestamp long at) {}
 }

@@ -4,6 +4,7 @@
  *
  * <ul>
  *   <li>Only the {@code Ledger} says where history is broken, or which cluster it came from.
+ *   <li>Only the {@code ClusterFence} says whether the cluster serves, as one {@code ClusterRole}.
  *   <li>A job's protection follows from its row and is committed with it, so none is missing or outlives its job.
  * </ul>
  */
